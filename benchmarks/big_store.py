@@ -54,7 +54,7 @@ async def fill(path):
             for number in range(start, min(start + at_once, SESSIONS)):
                 phone, request = old_session(number)
                 tokens = array("I", target_reply(SCENARIO.seed, request)).tobytes()
-                copy.table.clock = second = first + number * FILLED_S // SESSIONS
+                copy.table.follow(second := first + number * FILLED_S // SESSIONS)
                 pieces.append(Piece(session_id(phone, request), second, 0, tokens, Finish.LENGTH, Head(phone, request)))
                 copy.table.merge(pieces[-1])
                 text_bytes, other_bytes = text_bytes + PROMPT_BYTES + len(tokens), other_bytes + 12 + len(phone) + 8

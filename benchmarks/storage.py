@@ -23,6 +23,7 @@ from draftcell.ports import Stored
 from draftcell.protocol.peer import Head, Member, Piece, Record
 from draftcell.protocol.phone import Finish, Request
 from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.running_hash import hash_of
 
 RUNNING, BATCH, WRITES_A_SECOND, TOKENS_A_TURN = 800, 64, 33, 2
 RETENTION_S, MEASURED_S = 900, 300
@@ -36,12 +37,13 @@ def writes(prompt_bytes, reply_tokens):
     def turn(slot, second):
         if running[slot] is None:
             head = Head(str(slot), Request(rng.randbytes(prompt_bytes // 2).hex(), rng.getrandbits(60), 1000))
-            running[slot] = [rng.randbytes(12), head, 0, rng.randint(*reply_tokens)]
+            running[slot] = [rng.randbytes(12), head, 0, rng.randint(*reply_tokens), 0]
             yield Piece(running[slot][0], second, 0, b"", Finish.NOT_YET, head)
-        name, head, start, length = running[slot]
+        name, head, start, length, before = running[slot]
         running[slot][2] += TOKENS_A_TURN
         finish = Finish.LENGTH if start + TOKENS_A_TURN >= length else Finish.NOT_YET
-        yield Piece(name, second, start, rng.randbytes(4 * TOKENS_A_TURN), finish, None if start else head)
+        running[slot][4] = hash_of(tokens := rng.randbytes(4 * TOKENS_A_TURN), before)
+        yield Piece(name, second, start, tokens, finish, None if start else head, before)
         if finish:
             running[slot] = None
 
@@ -69,9 +71,9 @@ async def measure(path, prompt_bytes, reply_tokens):
             if second == RETENTION_S + MEASURED_S:
                 break
             loop_s, all_s = loop_s - time.thread_time(), all_s - cpu_s()
+            table.meet({0: (second, (second - RETENTION_S) // 60 * 60)})
             for pieces in batches:
-                began, table.clock = time.monotonic(), second
-                table.expire((second - RETENTION_S) // 60 * 60)
+                began = time.monotonic()
                 write = copy.save([piece for piece in pieces if table.merge(piece)])
                 while copy.synced < write:
                     synced.clear()

@@ -11,6 +11,7 @@ from draftcell.ports import Stored
 from draftcell.protocol.peer import Head, Member, Piece, Record
 from draftcell.protocol.phone import Finish, Request, session_id
 from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.running_hash import hash_of
 
 RECORD = Record(7, 9, Member("a", 1), ())
 LENGTH = 20
@@ -20,15 +21,22 @@ def piece(number, start=0, stop=LENGTH, touched=0, phone="phone", prompt=None, p
     """Part of the one true reply of this session."""
     request = Request(prompt or f"<prompt {number}>", number, LENGTH, prefix=prefix)
     tokens = array("I", range(100 * number + start, 100 * number + stop)).tobytes()
+    before = hash_of(array("I", range(100 * number, 100 * number + start)))
     finish = Finish.LENGTH if stop == LENGTH else Finish.NOT_YET
-    return Piece(session_id(phone, request), touched, start, tokens, finish, None if start else Head(phone, request))
+    return Piece(
+        session_id(phone, request), touched, start, tokens, finish, None if start else Head(phone, request), before
+    )
 
 
 def take(copy, *pieces):
     for each in pieces:
-        copy.table.clock = max(copy.table.clock, each.touched)
+        copy.table.follow(max(copy.table.clock, each.touched))
         assert copy.table.merge(each)
     return copy.save(list(pieces))
+
+
+def expire(copy, mark, line=0):
+    copy.table.meet({line: (0, mark)})
 
 
 def everything(copy):
@@ -52,10 +60,10 @@ def no_restart():
 
 
 @asynccontextmanager
-async def opened(path, retention_s=900, restart=no_restart):
+async def opened(path, retention_s=900, restart=no_restart, erasures=None):
     """The folder, and its copy of cell 0."""
     with closing(DataFolder(path, retention_s, restart)) as folder:
-        copy = SessionLog(0, folder, RealClock(), folder.load().get(0, Stored([])), retention_s)
+        copy = SessionLog(0, folder, RealClock(), folder.load().get(0, Stored([])), retention_s, erasures)
         yield folder, copy
         await synced(copy)
 

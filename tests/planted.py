@@ -66,7 +66,8 @@ BUGS = {
         (Membership._failed, "self._retry_at =", "self.possible = [self.record]; self._retry_at =")
     ],
     "a catch-up that takes nothing from the standby": [
-        (CatchUp._next_fill, "their_length > length or their_touched > touched", "False")
+        (CatchUp._next_fill, "(theirs and not ours)", "False"),
+        (CatchUp._next_fill, "_has_news(theirs, ours, table.clock)", "False"),
     ],
     "a catch-up that ends after one page": [(CatchUp.next_step, "self._next_first is None", "True")],
     "a skip without the reserve": [(quorum.confirmed, "(*awaited, *reserves)", "awaited")],
@@ -74,7 +75,7 @@ BUGS = {
     "a skip that the record does not allow": [(InSyncSet.choose, "skips=skips", "skips=False"), ANY_SKIP],
     "a takeover that merges nothing": [(Inheritance.__init__, " and not record.skips", "")],
     "a takeover that trusts a restarted disk": [
-        (Inheritance.merged, "whole and member in self._record.backers", "True")
+        (Inheritance.merged, "theirs.whole and member in self._record.backers", "True")
     ],
     "a recovery that is content with two disks": [
         (claims._recover, "if poll.awaited:", "if False:"),

@@ -6,7 +6,7 @@ Everything runs on one thread. No port calls back from inside the call that was 
 from collections.abc import Callable, Collection
 from typing import NamedTuple, Protocol
 
-from draftcell.protocol.peer import Head, Piece
+from draftcell.protocol.peer import Piece
 
 TOKEN_REFUSED = "it refuses this server's token"  # why a link never opened
 
@@ -18,6 +18,9 @@ class Timer(Protocol):
 class Clock(Protocol):
     def time(self) -> float:
         """Seconds on a clock that never jumps."""
+
+    def date(self) -> float:
+        """Seconds since 1970. It may be wrong, and may jump."""
 
     def cpu_s(self) -> float:
         """Seconds for which this process has computed."""
@@ -67,23 +70,22 @@ class Network(Protocol):
 
 
 class ArchiveChange(NamedTuple):
-    removed: list[tuple[bytes, Head]]  # first, these sessions go
+    removed: list[bytes]  # first, these sessions go
     added: list[Piece]  # whole sessions
-    mark: int  # those that were last touched before this go too
+    marks: dict[int, int]  # those that have expired by these go too (`sessions.lines`)
     span_s: int  # sessions that were touched within one such span may be deleted together, with the last of them
+    clear: bool = False  # every session that was archived before goes
 
 
 class Compaction(NamedTuple):
-    """All of this is done in one step."""
+    """All of this is done in one step. What it deletes leaves no trace in any file."""
 
     archive: ArchiveChange
-    rotate: bool  # a new log begins with this entry
-    entry: bytes
-    trim: bool  # the cell's older logs are deleted
-    scrub: bool  # nothing that has been deleted so far may leave a trace in any file
+    rotate: bool = False  # a new log begins with this write
+    trim: bool = False  # the cell's older logs are deleted
 
 
-Listing = dict[bytes, tuple[int, int]]  # each session's length, and when it was touched
+Totals = dict[int, tuple[int, int]]  # by stamp: how many sessions have it, and the sum of their checksums
 
 
 class ArchiveReader(Protocol):
@@ -91,30 +93,22 @@ class ArchiveReader(Protocol):
 
     def find(self, session: bytes) -> Piece | None: ...
 
-    def confirm_absent(self, session: bytes) -> None:
-        """Raise if damage may have hidden it from `find`. Soon after a start this costs some twenty searches."""
+    def totals(self) -> Totals:
+        """By `sessions.archive.checksum`."""
 
-    def listing(self, seconds: Collection[int]) -> Listing:
-        """The sessions that were last touched in those seconds. A call may scan each span that has one of them."""
+    def touched_in(self, stamps: Collection[int], /) -> list[Piece]:
+        """The sessions with those stamps. A call may scan each span that has one of them."""
 
-    def touched_in(self, seconds: Collection[int]) -> list[Piece]: ...
-
-    def report_missing(self, second: int) -> None:
-        """Raise, as for any damage: a read has left out a session that was last touched in that second."""
-
-    def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
-        """The seconds, from that one on, in which another number of sessions were last touched."""
-
-    def owned_by(self, owner: bytes, /) -> list[Piece]:
-        """All the sessions of the phone that has this `sessions.table.owner`, and perhaps a few others."""
+    def owned_by(self, owners: Collection[bytes], /) -> list[Piece]:
+        """All the sessions of the phones with these hashes (`sessions.erasures.owner`), and perhaps a few others."""
 
     def latest(self, since: int, most: int) -> list[Piece]:
-        """The last session of each phone that was served since that second, for the most recent phones."""
+        """The last session of each phone served in that stamp's line since then, for the most recent phones."""
 
 
 class Stored(NamedTuple):
     entries: list[bytes]  # oldest first
-    intact: bool = True  # False if writes that had been synced were lost from the end
+    intact: bool = True  # False if entries or archived sessions are damaged or missing, or a write is incomplete
 
 
 class Disk(Protocol):
@@ -128,9 +122,9 @@ class Disk(Protocol):
 
     def archive(self, cell: int) -> ArchiveReader: ...
 
-    def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None: ...
+    def append(self, cell: int, entries: list[bytes], done: Callable[[], object]) -> None: ...
 
-    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None: ...
+    def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callable[[], object]) -> None: ...
 
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
         """Finish the scrubs of the writes that are done, and delete files that were set aside that long ago."""

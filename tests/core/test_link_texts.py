@@ -24,7 +24,7 @@ def test_a_block_crosses_a_link_once_until_both_ends_forget_it(monkeypatch):
 
 
 def test_a_move_sends_no_block_twice():
-    sender, message = LinkTexts(), peer.Fetched(0, bytes(12), "ada", piece(Request("?", 1, 5, prefix=(SYSTEM,))), True)
+    sender, message = LinkTexts(), peer.Fetched(0, bytes(12), "ada", piece(Request("?", 1, 5, prefix=(SYSTEM,))))
     _, second = (sender.encode(message) for _ in range(2))
     assert len(second) < 200
     with pytest.raises(ValueError, match="never sent"):

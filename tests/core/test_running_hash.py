@@ -3,7 +3,7 @@ from array import array
 import pytest
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Head
+from draftcell.protocol.peer import Head, Version
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.running_hash import EMPTY, hash_at, hash_of
 from draftcell.sessions.table import Session, Table
@@ -34,6 +34,12 @@ def test_a_copy_follows_piece_by_piece_and_refuses_one_from_another_text():
         piece = session.piece(start)
         if start:
             assert piece.before == hash_at(session.tokens, start)
-            assert not copy.merge(replace(piece, before=piece.before ^ 1))
+            held = copy.get(b"s").version
+            assert not (copy.merge(replace(piece, before=piece.before ^ 1)) and gained)
+            assert copy.get(b"s").version == held
         assert copy.merge(piece) and copy.merge(piece)
-        assert copy.get(b"s").version == session.version == (0, len(session.tokens), hash_of(session.tokens))
+        assert (
+            copy.get(b"s").version
+            == session.version
+            == Version(0, (0, 0), len(session.tokens), hash_of(session.tokens))
+        )

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from folders import everything, files_bytes, opened, piece, swept, synced, take
+from folders import everything, expire, files_bytes, opened, piece, swept, synced, take
 
 
 def test_expired_text_leaves_a_segment_that_also_has_live_sessions(tmp_path):
@@ -15,7 +15,7 @@ def test_expired_text_leaves_a_segment_that_also_has_live_sessions(tmp_path):
             await synced(copy)
             for mark in (1, 50):
                 assert b"<prompt 1>" in files_bytes(tmp_path)
-                copy.table.expire(mark)
+                expire(copy, mark)
                 copy.save([])
                 await synced(copy)
                 await swept(folder)

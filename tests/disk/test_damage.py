@@ -43,7 +43,7 @@ ALL, BUT_THE_FIRST = by_id(RESTING, RUNNING), by_id(RESTING[1:], RUNNING)
 @pytest.fixture
 def path(tmp_path):
     fill(tmp_path / "data", RESTING + RUNNING)
-    once(tmp_path / "data", lambda copy: setattr(copy, "_purge", True))  # so that each session is in one file
+    once(tmp_path / "data", lambda copy: copy.erase([]))  # this begins a new log, so each session is in one file
     return tmp_path / "data"
 
 
@@ -71,10 +71,16 @@ def test_a_bad_bit_costs_one_session_whose_text_goes_and_the_copy_can_be_made_wh
     sessions, whole, damage = started(path)
     assert (sessions, whole) == (BUT_THE_FIRST, False) and file_of(path, "sessions-0-").name in damage
     assert [record.levelno for record in caplog.records if damage in record.message] == [logging.ERROR]
-    assert once(path, lambda copy: setattr(copy, "_purge", True)).record == RECORD
+    assert once(path, lambda copy: None).record == RECORD
     assert b"=0>" not in files_bytes(path)
     fill(path, RESTING[:1])
     assert started(path) == (ALL, True, "")
+
+
+def test_a_session_that_the_log_still_has_is_not_lost_with_its_frame_in_the_archive(tmp_path):
+    fill(tmp_path, RESTING + RUNNING)
+    spoil(tmp_path)
+    assert started(tmp_path)[:2] == started(tmp_path)[:2] == (ALL, False)
 
 
 def test_a_start_writes_nothing_to_take_the_sound_sessions(path):

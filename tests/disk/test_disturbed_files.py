@@ -178,7 +178,7 @@ def restarts(path, disturb):
     async def run():
         restarted = asyncio.Event()
         async with opened(path, restart=restarted.set) as (folder, copy):
-            folder.in_memory = lambda cell: [copy.remnant()]
+            folder.in_memory = lambda cell: copy.remnant()
             await write(copy, RUNNING[:1])
             as_a_kill_leaves(path, "backup")
             await begin(folder, copy)
@@ -213,7 +213,7 @@ def test_so_it_is_while_a_backup_is_copied_over_the_files(tmp_path):
         def and_again(cell):
             restoring(shutil.copyfile)(folder.path)
             (folder.path / "cell-0/log-99-00000000").write_bytes(b"of another backup")
-            folder.in_memory = lambda cell: [copy.remnant()]
+            folder.in_memory = lambda cell: copy.remnant()
             return folder.in_memory(cell)
 
         folder.in_memory = and_again

@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 
 import pytest
-from folders import by_id, files_bytes, fill, no_restart, opened, piece, reopened, swept, synced, take
+from folders import by_id, expire, files_bytes, fill, no_restart, opened, piece, reopened, swept, synced, take
 
 from draftcell.disk import cell_files, cell_queue, index
 from draftcell.disk.folder import DataFolder
@@ -26,7 +26,7 @@ def folder_at(path):
 
 async def appended(folder, entry, cell=0):
     done = asyncio.Event()
-    folder.append(cell, entry, done.set)
+    folder.append(cell, [entry], done.set)
     await asyncio.wait_for(done.wait(), 20)
 
 
@@ -46,7 +46,7 @@ def test_the_writes_of_each_cell_finish_and_load_in_order(tmp_path):
             for number in numbers:
                 cell, body = rng.randrange(3), rng.randbytes(rng.choice([0, 1, 50, 9000]))
                 model.setdefault(cell, []).append(body)
-                folder.append(cell, body, partial(finished.append, (cell, number)))
+                folder.append(cell, [body], partial(finished.append, (cell, number)))
                 if rng.random() < 0.2:
                     await asyncio.sleep(0.001)
             while len(finished) <= numbers[-1]:
@@ -146,7 +146,7 @@ def test_reads_that_meet_writes_and_expiry_report_no_damage(tmp_path, monkeypatc
         async with opened(tmp_path, retention_s=15) as (folder, copy):
             reader, found = folder.archive(0), 0
             for second in range(60):
-                copy.table.expire(second - 5)
+                expire(copy, second - 5)
                 take(copy, *(piece((second * 7 + n) % 90, touched=second, prefix=("<block>",)) for n in range(20)))
                 folder.sweep(0, lambda: None)
                 while copy.synced < copy.written:
@@ -160,9 +160,9 @@ def test_reads_that_meet_writes_and_expiry_report_no_damage(tmp_path, monkeypatc
 def test_expired_text_leaves_the_files_that_another_program_has_open(tmp_path):
     fill(tmp_path, MIXED)
 
-    async def expire():
+    async def run():
         async with opened(tmp_path) as (folder, copy):
-            copy.table.expire(60)
+            expire(copy, 60)
             copy.save([])
             await synced(copy)
             await swept(folder)
@@ -171,7 +171,7 @@ def test_expired_text_leaves_the_files_that_another_program_has_open(tmp_path):
         held = [stack.enter_context(path.open("rb")) for path in tmp_path.rglob("*") if path.is_file()]
         for file in held:
             fcntl.flock(file, fcntl.LOCK_SH)
-        asyncio.run(expire())
+        asyncio.run(run())
         assert b"<prompt" not in files_bytes(tmp_path) + b"".join(file.read() for file in held)
 
 
@@ -224,9 +224,9 @@ def test_the_queue_has_a_bound(tmp_path, monkeypatch):
         with folder_at(tmp_path) as folder:
             for _ in range(5):
                 await appended(folder, bytes(6000))
-            folder.append(0, bytes(6000), lambda: None)
+            folder.append(0, [bytes(6000)], lambda: None)
             with pytest.raises(BrokenPromiseError):
-                folder.append(0, bytes(6000), lambda: None)
+                folder.append(0, [bytes(6000)], lambda: None)
 
     asyncio.run(write())
 
@@ -235,7 +235,7 @@ def test_the_size_levels_off(tmp_path):
     async def sizes():
         async with opened(tmp_path, retention_s=15) as (folder, copy):
             for clock in range(100):
-                copy.table.expire(clock - 15)
+                expire(copy, clock - 15)
                 take(copy, *(piece(10 * clock + n, touched=clock, prompt=f"{n:16000}") for n in range(10)))
                 await synced(copy)
                 await swept(folder)

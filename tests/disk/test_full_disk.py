@@ -4,7 +4,7 @@ import asyncio
 import os
 import resource
 import shutil
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import psutil
 import pytest
@@ -93,22 +93,22 @@ def test_the_sound_sessions_of_a_corrupt_folder_are_given(crashed):
     assert len(sessions) == len(WHOLE) - 1 and not whole
 
 
-def test_no_write_is_done_and_the_server_starts_again_only_when_there_is_room(crashed, monkeypatch):
+def test_the_copy_is_stalled_until_there_is_room_and_then_goes_on(crashed, monkeypatch):
     monkeypatch.setattr("draftcell.disk.folder.LOOK_FOR_ROOM_EVERY_S", 0.01)
 
     async def run():
-        restarted, done = asyncio.Event(), asyncio.Event()
-        with full():
-            folder = DataFolder(crashed, 900, restarted.set)
-            folder.append(0, b"entry", done.set)
-            folder.sweep(0, done.set)
-            await asyncio.sleep(0.2)
-            assert not restarted.is_set()
-        with closing(folder):
-            await asyncio.wait_for(restarted.wait(), 20)
-        assert not done.is_set()
+        with ExitStack() as lack_of_room:
+            lack_of_room.enter_context(full(1 << 19))
+            async with opened(crashed) as (_, copy):
+                copy.stall()
+                take(copy, piece(999))
+                await asyncio.sleep(0.2)
+                assert not copy.synced and copy.stalled_s(RealClock().time()) > 5
+                lack_of_room.close()
+        assert not copy.stalled_s(RealClock().time())
 
     asyncio.run(run())
+    assert reopened(crashed) == WHOLE | {piece(999).session: piece(999)}
 
 
 @pytest.mark.cluster

@@ -7,6 +7,7 @@ from folders import fill, opened, piece
 from draftcell.disk.reader import SegmentReader
 from draftcell.protocol.peer import Compare
 from draftcell.replication.catch_up import holdings
+from draftcell.sessions.session import version_of
 
 SECONDS = 1500
 
@@ -21,8 +22,8 @@ def test_a_page_of_a_catch_up_and_a_step_of_a_walk_take_few_queries(tmp_path, mo
             assert table.archive.count > SECONDS / 2
             read = SegmentReader.touched_in
             monkeypatch.setattr(SegmentReader, "touched_in", lambda *asked: queries.append(asked) or read(*asked))
-            page = holdings(table, True, 1, Compare(0, 1, 1, 0, {}, 0, 1000, 0, {}))
-            assert page.more and page.sessions == {each.session: (20, each.touched) for each in pieces[:1000]}
+            page = holdings(table, True, Compare(0, 1, 1, 0, {}, 0, 1000, 0, {}))
+            assert page.more and page.sessions == {each.session: version_of(each) for each in pieces[:1000]}
             steps = list(table.walk())
             assert {session.id for step in steps for session in step} == {each.session for each in pieces}
             assert max(map(len, steps)) <= 1000

@@ -32,7 +32,7 @@ def run(path, steps):
 
             def append(entries):
                 for entry in entries:
-                    folder.append(0, entry, partial(saved.append, entry))
+                    folder.append(0, [entry], partial(saved.append, entry))
 
             async def until_saved(count):
                 async with asyncio.timeout(20):
@@ -40,7 +40,7 @@ def run(path, steps):
                         await asyncio.sleep(0.001)
 
             first = asyncio.Event()  # the thread makes the first write, which begins the log
-            folder.append(0, b"first", first.set)
+            folder.append(0, [b"first"], first.set)
             await first.wait()
             await steps(psutil.Process(folder._writer.process.pid), append, until_saved, saved)
 

@@ -66,7 +66,7 @@ def test_a_signed_token_is_refused_or_gives_a_name_that_can_be_sent_and_saved(cr
 @pytest.mark.parametrize(
     "message",
     [
-        peer.Fetched(0, SESSION, "ann", peer.Piece(SESSION, 0, 0, b"odd", Finish.NOT_YET, None), True),
+        peer.Fetched(0, SESSION, "ann", peer.Piece(SESSION, 0, 0, b"odd", Finish.NOT_YET, None)),
         peer.Filled(0, 1, 1, [peer.Piece(SESSION, 2**63, 0, b"", Finish.NOT_YET, None)]),
         peer.Holdings(0, 1, 1, True, 0, 0, [], {}, True, {}),
         peer.Decline(0, 1, 1, peer.Record(2**64 - 1, 1, peer.Member("s0", 1), ())),

@@ -77,17 +77,16 @@ def posted(fleet, name, path, body):
 
 
 def test_no_odd_command_gets_a_server_error_or_stops_a_server(fleet):
-    numbers = [number for number in (*EDGES, 2**70, -(2**70)) if not 0 <= number < 2**31]
-    refused = [{"phone": "x", "before": {0: number}} for number in (*numbers, 2**31 - 1, 0.5, None, "1")]
-    refused += [{"phone": "x", "before": {number: 1}} for number in numbers]
-    refused += [{"phone": "\ud83d"}, {"phone": 1}, {}, []]
+    ids = (*EDGES, 2**70, 0.5, None, "", "1", "0" * 17, "g" * 16, "8" + "0" * 15, "0" * 16 + "\n", "0" * 14 + " 0")
+    refused = [*({"phone": "x", "id": each} for each in ids), {"phone": "x"}, {}, []]
+    refused += [{"phone": phone, "id": "0" * 16} for phone in ("\ud83d", 1)]
     bodies = [*(json.dumps(body).encode() for body in refused), b"", b'{"phone":"\xff"}', b"[" * 100_000]
     epoch = fleet.cell("a")["epoch"]
     for name in "ab":
         for body in bodies:
             assert posted(fleet, name, "/erase", body) == 400, body[:80]
         for phone in ("", "\0", "x" * 100_000):
-            assert posted(fleet, name, "/erase", json.dumps({"phone": phone}).encode()) < 500
+            assert posted(fleet, name, "/erase", json.dumps({"phone": phone, "id": "0" * 16}).encode()) == 200
         for cell in (0, 7, 2**31, 10**10 - 1):
             assert posted(fleet, name, f"/cells/{cell}/recover", b"") == (409 if cell else 200)
         assert fleet.cell(name)["epoch"] == epoch

@@ -65,7 +65,6 @@ def test_a_claim(me, answers, keys, names, quorum):
         (C, {B: LOST, C: LOST}, {}, "b is better placed"),
         (D, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "needs the copy of a;"),
         (B, {B: LOST, C: says(known=LATER)}, {"waited_s": 60}, "needs the copy of a and d"),
-        (B, {B: HEARS}, {"stored": replace(RECORD, unmerged=("d",)), "request": Handover(0, 5, 1, "")}, "the copy of"),
         (B, {B: LOST, C: LOST, D: LOST}, {"waited_s": 60, "sure": False}, "restored, so recovery needs the copy of a;"),
         (B2, {B2: LOST, C: LOST}, {"waited_s": 60}, "needs the copy of a and d"),
         (B2, {A2: LOST, B2: LOST, C: LOST, D: LOST}, {"waited_s": 60}, "c is better placed"),
@@ -114,7 +113,7 @@ def test_a_standby_that_may_have_been_skipped_needs_another_server_of_the_record
 
 
 def test_a_disk_that_is_far_behind_leaves_the_recovery_to_another():
-    answers = {A2: LOST, B2: replace(LOST, clock=9), C2: replace(LOST, clock=8), D: LOST}
+    answers = {A2: LOST, B2: replace(LOST, lines={1: (9, 0)}), C2: replace(LOST, lines={1: (8, 0)}), D: LOST}
     assert "b is better placed" in verdict(A2, answers)
 
 

@@ -4,9 +4,11 @@ import random
 from array import array
 
 import pytest
+from msgspec.structs import replace
 
 from draftcell.protocol.peer import Head, Piece
 from draftcell.protocol.phone import Finish, Request
+from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.table import Table
 
 LENGTH = 20
@@ -18,7 +20,8 @@ def piece(number, start, stop, touched):
     """Part of the one true reply of this session."""
     tokens = array("I", range(100 * number + start, 100 * number + stop)).tobytes()
     finish = Finish.LENGTH if stop == LENGTH else Finish.NOT_YET
-    return Piece(bytes([number + 1]) * 12, touched, start, tokens, finish, None if start else HEAD)
+    before = hash_of(array("I", range(100 * number, 100 * number + start)))
+    return Piece(bytes([number + 1]) * 12, touched, start, tokens, finish, None if start else HEAD, before)
 
 
 def prefixes(rng):
@@ -59,12 +62,13 @@ def test_a_piece_of_an_unknown_session_needs_its_head():
     assert not table.sessions
 
 
-def test_copies_that_contradict_each_other_are_not_joined():
-    other = piece(1, 0, 9, 1)
-    other.session = piece(0, 0, 0, 0).session
-    table = table_of([piece(0, 0, 5, 1)])
-    assert not table.merge(other)
-    assert table.get(other.session).tokens.tobytes() == piece(0, 0, 5, 1).tokens
+@pytest.mark.parametrize("differ", [False, True])
+@pytest.mark.parametrize(("rank", "length"), [((5, 2), 9), ((5, 3), 2), ((6, 1), 2), ((6, 1), 5), ((6, 1), LENGTH)])
+def test_the_later_request_wins_whole_and_then_the_longer_text(rank, length, differ):
+    loser = replace(piece(0, 0, 5, 1), rank=(5, 2))
+    winner = replace(piece(differ, 0, length, 1), session=loser.session, rank=rank, named=b"an erase")
+    for pieces in ([loser, winner], [winner, loser]):
+        assert table_of(pieces).get(loser.session).piece(0) == winner
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -79,6 +83,6 @@ def test_sums_agree_exactly_on_the_seconds_whose_sessions_do(seed):
 
 def test_the_mark_expires_what_was_touched_before_it_and_never_falls():
     table = table_of([piece(number, 0, 5, number) for number in range(5)])
-    table.expire(3)
-    table.expire(1)
-    assert (table.mark, [session.touched for session in table.sessions.values()]) == (3, [3, 4])
+    table.meet({0: (9, 3)})
+    table.meet({0: (9, 1)})
+    assert (table.marks[0], [session.touched for session in table.sessions.values()]) == (3, [3, 4])

@@ -30,7 +30,7 @@ SURE = [reading(1), reading(2)]
         ([*SURE, reading(2, puts=3)], False),
         ([*SURE, Reading(None, "1", 0)], False),
         ([*SURE, Reading(b"garbage", "1", 3)], False),
-        ([reading(1, released=True), reading(1, era="2", released=True)], True),
+        ([reading(1, released=True), reading(1, era="2", released=True)], False),
         ([reading(1, released=True), reading(2, era="2")], False),
     ],
 )

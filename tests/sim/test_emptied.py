@@ -14,6 +14,7 @@ def empty_a_listed_standby(out_of_the_file=True):
     """Acks have skipped the other standby, so only the primary has the last of them."""
     sim = running({"count": 3, "reply_tokens": 3000})
     custody = Custody(sim, sound=True)
+    sim.store.swap_late = lambda *swap: None  # or the primary may unlist the skipped standby through the cut
     _, emptied, skipped = sim.members()
     repairs, heal = [sim.faults.cut_from_records(sim.primary())], sim.faults.partition(skipped)
     sim.run_for(2)

@@ -2,18 +2,19 @@
 
 import pytest
 from msgspec.structs import replace
+from sim.test_erasures_spread import put
 from simulated import Probe, flowing, running, stored, target
 from warm import shared
 
-from draftcell.cell.erasure import Erasing
 from draftcell.protocol import phone as wire
-from draftcell.protocol.admin import Erasure
-from draftcell.replication import marks
 from draftcell.replication.standby import Standby
+from draftcell.server.purges import erasing
+from draftcell.sessions.erasures import owner
 
 FINISHED = wire.Request("private and finished", seed=1, max_tokens=3)
 RUNNING = wire.Request("private and running", seed=2, max_tokens=3000)
 KEPT = wire.Request("another rider's", seed=3, max_tokens=3)
+FIRST, SECOND = (owner("probe") + bytes([number]) * 8 for number in (1, 2))
 
 
 def with_sessions(*groups, **keys):
@@ -32,14 +33,12 @@ def with_sessions(*groups, **keys):
     return sim, probe
 
 
-def erase(sim, *machines):
-    """What the first round of the command does."""
-    begun = [Erasing(machine.node, Erasure("probe")) for machine in machines]
-    for _ in range(200):  # the last acks are still on their way, and the watch looks as soon as the record changes
-        sim.run_for(0.001)
-        for request in (FINISHED, RUNNING):
-            sim.watch.excuse(wire.session_id("probe", request))
-    return begun[0]
+def erase(sim, *machines, erasure=FIRST):
+    """The command reaches only those servers. Returns whether they all say that they are done."""
+    sim.erasures.begin("probe")
+    begun = [erasing(machine.node, erasure) for machine in machines]
+    sim.run_for(0.2)
+    return all(done() for done in begun)
 
 
 def holders(sim):
@@ -62,8 +61,8 @@ def assert_erased(sim):
 
 def test_a_reply_in_progress_ends_and_other_riders_go_on():
     sim, probe = shared(with_sessions, servers=4)
-    erasing = erase(sim, sim.primary())
-    assert (erasing.sessions, erasing.unconfirmed, holders(sim)) == (2, set(), [])
+    assert erase(sim, sim.primary())
+    assert (sim.primary().node.copies.erased, holders(sim)) == (2, [])
     assert "erased" in probe.wait_for(wire.Error).message
     assert flowing(sim) == set(range(6))
     assert_erased(sim)
@@ -81,9 +80,6 @@ def test_the_rider_can_ask_again_and_that_session_is_kept():
     sim, _ = shared(with_sessions)
     erase(sim, sim.primary())
     probe = Probe(sim)
-    probe.send(wire.Ask(1, FINISHED))
-    assert probe.wait_for(wire.Refuse).reason == "this phone's sessions are being erased"
-    sim.run_for(2)
     probe.ask(FINISHED)
     probe.finish()
     sim.faults.inject("power_cut")()
@@ -132,16 +128,15 @@ def test_a_restart_only_on_old_disks_cannot_bring_the_sessions_back(meanwhile):
     sim.run_for(10)
     snapshot = dict(sim.store.values)
     heal = sim.store.cut_off(None if meanwhile == "store outage" else "nobody")
-    erasing = erase(sim, sim.primary())
-    assert (erasing.recorded == erasing.before) == (meanwhile != "store outage")
-    assert flowing(sim) == set(range(6))
+    assert erase(sim, sim.primary())
+    assert flowing(sim, 3) == set(range(6))
+    assert (sim.store.erasures([FIRST[0]]).packed == FIRST) == (meanwhile != "store outage")
     heal()
     if meanwhile == "kill":
         sim.faults.inject("kill")()
     elif meanwhile == "store rollback":
         sim.store.values, sim.store.tampered = snapshot, True
     sim.run_for(55 if meanwhile == "expiry" else 6)
-    assert bool(marks.Marks.read(sim.store.values[0]).erasures) == (meanwhile != "expiry")
     assert_gone_after_a_restart_on(sim, backups)
 
 
@@ -157,39 +152,105 @@ def test_acks_go_on_without_a_standby_while_an_erasure_waits_for_the_record_stor
     assert_erased(sim)
 
 
-def test_an_erasure_waits_for_room_in_a_full_record(monkeypatch):
-    monkeypatch.setattr(marks, "MOST_ERASURES", 1)
-    sim = running(1, retention_s=15)
-    erasings = []
-    for name in ("first", "second"):
-        erasings.append(Erasing(sim.primary().node, Erasure(name)))
-        sim.run_for(5)
-    assert [each.recorded == each.before for each in erasings] == [True, False]
-    sim.run_for(10)
-    assert erasings[1].recorded == erasings[1].before
-
-
 def test_an_erasure_that_only_one_standby_heard_of_spreads_from_it():
     sim, _ = shared(with_sessions)
     old = sim.primary()
-    heal = sim.faults.cut([("s0", "s1")])
+    heal, mend = sim.faults.cut([("s0", "s1"), ("s2", "s1")]), sim.store.cut_off(None)
     erase(sim, old)
     repair = sim.faults.inject("wipe", old)
     assert holders(sim) == ["s1"]
     heal()
+    mend()
     repair()
     assert_erased(sim)
 
 
-def test_a_deposed_primary_is_never_confirmed():
+def test_an_erasure_that_only_a_deposed_primary_heard_of_holds_once_it_is_back():
     sim, _ = shared(with_sessions)
     old = sim.primary()
     heal = sim.faults.inject("partition", old)
-    erasing = erase(sim, old)
+    sim.store.cut_off(old.name)
+    assert erase(sim, old)
     sim.run_for(3)
+    assert holders(sim) == ["s1", "s2"] and sim.primary() is not old
     heal()
+    sim.run_until(lambda: not holders(sim), 5, "the erasure to spread", step_s=0.5)
+
+
+def test_a_server_is_not_done_while_its_disk_is_stuck():
+    sim, _ = shared(with_sessions, servers=10)
+    for machine in (sim.machines["s1"], sim.machines["s9"]):  # the second has no text, but must remember
+        machine.folder.stick()
+        assert not erase(sim, machine)
+        machine.folder.unstick()
+        assert erase(sim, machine)
+        assert machine.folder.load_erasures() == FIRST
+
+
+def test_finishing_an_erasure_spares_a_later_session_and_another_erasure_takes_it():
+    sim, _ = shared(with_sessions)
+    erase(sim, sim.primary())
+    Probe(sim).ask(FINISHED)
+    sim.run_for(2)
+    assert erase(sim, *sim.members()) and stored(sim, FINISHED) == target(FINISHED)
+    assert erase(sim, *sim.members(), erasure=SECOND) and holders(sim) == []
+
+
+def test_an_erasure_needs_no_primary():
+    sim, _ = shared(with_sessions)
+    repairs = [sim.faults.inject("kill", sim.machines[name]) for name in ("s0", "s1")]
     sim.run_for(3)
-    assert erasing.unconfirmed == {0}
+    assert erase(sim, sim.machines["s2"]) and holders(sim) == ["s0", "s1"]
+    for repair in repairs:
+        repair()
+    assert_erased(sim)
+
+
+@pytest.mark.parametrize("keeper", ["the store", "s0", "s2"])
+def test_a_cell_that_was_founded_again_for_the_erasure_does_not_serve_her_from_older_disks(keeper):
+    sim, _ = shared(with_sessions)
+    backups, snapshot = {name: each.folder.copy() for name, each in sim.machines.items()}, dict(sim.store.values)
+    sim.watch.give_up()
+    repairs = [sim.faults.wipe(machine) for machine in sim.machines.values()]
+    sim.store.restore({})
+    for repair in repairs:
+        repair()
+    sim.run_for(5)
+    assert erase(sim, *sim.machines.values())
+    sim.run_for(3)
+    if backups.pop(keeper, None):
+        sim.store.restore(snapshot)
+    assert_gone_after_a_restart_on(sim, backups)
+
+
+def test_a_session_that_moves_to_a_cell_that_has_already_erased_is_not_taken():
+    sim = running(1, {"cell": 8, "count": 1}, servers=16)
+    Probe(sim).ask(RUNNING)
+    sim.store.cut_off(None)
+    assert erase(sim, *sim.members(8)) and "s0" in holders(sim)
+    moved = Probe(sim, cell=8)
+    moved.resume(RUNNING, 0, from_cell=0)
+    assert moved.wait_for(wire.Error).code == "unknown_session"
+    sim.run_for(1)
+    assert (moved.tokens(), holders(sim)) == ([], [])
+
+
+def test_a_session_that_is_on_its_way_between_cells_does_not_arrive():
+    sim = running(1, {"cell": 8, "count": 1}, servers=16, station_round_trip_ms=100)
+    Probe(sim).ask(RUNNING)
+    moved, arrived = Probe(sim, cell=8), []
+    cell = (new := sim.primary(8).node).cells[8]
+
+    def erase_first(sender, message, receive=cell.receive):
+        if getattr(message, "piece", None):
+            arrived.append(new.erasures.add(FIRST))
+        receive(sender, message)
+
+    cell.receive = erase_first
+    sim.erasures.begin("probe")
+    moved.resume(RUNNING, 0, from_cell=0)
+    sim.run_for(4)
+    assert (arrived[0], moved.tokens(), holders(sim)) == (FIRST, [], [])
 
 
 @pytest.mark.parametrize("primary_answers", [True, False])
@@ -197,17 +258,19 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
     sim, _ = shared(with_sessions, 2, 2, servers=6)
     backup, spare = sim.primary().folder.copy()[0], sim.machines["s5"]
     erase(sim, sim.primary(0), sim.primary(1))
-    sim.faults.cut([("s0", "s5"), ("s5", "s0")])  # or the primary would tell it of the erasure
+    sim.faults.cut([("s0", "s5"), ("s5", "s0")])
+    sim.store.cut_off("s5")
     repair = sim.faults.inject("kill", spare)
-    spare.folder.contents[0] = backup
+    spare.folder.contents = {0: backup}
     repair()
     sim.run_for(3)
+    assert holders(sim) == ["s5"]
     if not primary_answers:
         sim.faults.cut([("s0", "s1")])
     moved = Probe(sim, cell=1)
     moved.resume(FINISHED, 0, from_cell=0)
     moved.wait_for(wire.Error if primary_answers else wire.Refuse)
-    assert (moved.tokens(), holders(sim)) == ([], ["s5"])
+    assert (moved.tokens(), holders(sim)) == ([], [])
 
 
 def put_back(sim, fleet, backups):
@@ -229,7 +292,8 @@ def test_an_erasure_in_a_cell_whose_copies_were_dropped_outlasts_old_disks():
     sim.run_for(1)
     backups = [machine.folder.copy() for machine in machines]
     sim.run_until(lambda: not holders(sim), 30, "the copies to be dropped", step_s=1)
-    assert not erase(sim, *machines).unconfirmed
+    put(sim.store, FIRST)
+    assert erase(sim, *machines)
     put_back(sim, fleet, backups)
     sim.run_for(3)
     assert holders(sim) == []
@@ -241,7 +305,8 @@ def test_an_erasure_in_a_cell_that_is_out_of_the_fleet_file_outlasts_old_disks()
     sim.reload(replace(fleet, cells=fleet.cells[1:]))
     sim.run_for(1)
     backups, record = [machine.folder.copy() for machine in machines], sim.record(0)
-    assert not erase(sim, *machines).unconfirmed
+    put(sim.store, FIRST)
+    assert erase(sim, *machines)
     assert sim.record(0) == record
     put_back(sim, fleet, backups)
     sim.run_for(5)
@@ -260,8 +325,7 @@ def test_a_write_that_arrives_after_the_erasure_puts_no_text_in_an_empty_copy(mo
     probe.ask(FINISHED)
     probe.finish()
     late = list(held)
-    before = erase(sim, sim.primary()).before
-    Erasing(reserve.node, Erasure("probe", before))
+    assert erase(sim, sim.primary(), reserve)
     assert any(getattr(message, "pieces", None) for *_, message in late)
     for step in late:
         receive(*step)

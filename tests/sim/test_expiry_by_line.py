@@ -1,22 +1,14 @@
 """A session lasts the retention from when it was last served, by the clock of the primaries that served it."""
 
-import json
 from itertools import product
 
 import pytest
 from msgspec.structs import replace
 from simulated import Probe, running
 
-from draftcell.cell.erasure import Erasing
-from draftcell.lab.sim.disk import CellContents
 from draftcell.protocol import phone as wire
-from draftcell.protocol.admin import Erasure
-from draftcell.protocol.peer import Head, encode
-from draftcell.replication import catch_up, session_log
-from draftcell.replication.catch_up import CHUNK_SESSIONS
-from draftcell.replication.log_format import entries
-from draftcell.replication.primary import Primary
 from draftcell.sessions import lines
+from draftcell.sessions.erasures import owner
 
 SHORT = wire.Request("Which platform?", seed=5, max_tokens=8)
 QUIET = {"count": 1, "reply_tokens": 2, "think_s": 300}
@@ -109,13 +101,12 @@ def test_the_rest_of_a_line_follows_when_a_stale_copy_of_it_has_met_the_newer_on
     assert resumable(sim)
 
 
-def test_an_erasure_moves_with_its_line():
+def test_an_erasure_holds_when_a_newer_copy_and_then_a_stale_one_return():
     sim, start_newer = from_old_disks(servers=4)
     ask_and_leave(sim)
     start_stale = sim.faults.kill(sim.machines["s2"])
     sim.run_for(3)
-    sim.watch.excuse(wire.session_id("probe", SHORT))
-    Erasing(sim.primary().node, Erasure("probe"))
+    erase(sim)
     for start in (start_newer, start_stale):
         sim.run_for(8)
         start()
@@ -130,6 +121,7 @@ def test_a_copy_that_is_merely_behind_brings_nothing_back(apart):
     sim.run_for(5)
     process, began_s = sim.machines["s2"].process, sim.now_s
     if apart == "split":
+        sim.store.swap_late = lambda *swap: None  # or s0 may drop s2 through the cut, and neither side could serve
         repairs = [sim.faults.cut([*product(["s0", "s1"], ["s2", "s3"]), *product(["s2", "s3"], ["s0", "s1"])])]
         repairs += [sim.faults.cut_from_records(sim.machines[name]) for name in ("s0", "s1")]
     else:
@@ -184,8 +176,9 @@ def test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_i
 
 
 def erase(sim, name="probe"):
-    sim.watch.excuse(wire.session_id(name, SHORT))
-    Erasing(sim.primary().node, Erasure(name))
+    """The command reaches only the primary, which passes it on."""
+    sim.erasures.begin(name)
+    sim.primary().node.erasures.add(owner(name) + sim.world.rng.getrandbits(63).to_bytes(8))
     sim.run_for(4)
 
 
@@ -240,7 +233,7 @@ def test_an_erasure_from_the_record_does_not_move_with_the_line_that_inherited_i
 
 
 @pytest.mark.parametrize("served_s", [15, 50])
-def test_an_erasure_that_only_the_returning_copy_knew_spares_what_was_asked_since(served_s):
+def test_an_erasure_that_only_the_returning_copy_knew_wins_and_the_rider_can_ask_again(served_s):
     sim = running(QUIET, retention_s=RETENTION_S)
     sim.run_for(3)
     old, records = backups(sim)[:-1], dict(sim.store.values)
@@ -252,6 +245,8 @@ def test_an_erasure_that_only_the_returning_copy_knew_spares_what_was_asked_sinc
     sim.run_for(served_s)
     start()
     sim.run_for(5)
+    assert not resumable(sim)
+    ask_and_leave(sim)
     assert resumable(sim)
 
 
@@ -281,7 +276,7 @@ def test_a_store_that_is_restored_twice_applies_no_other_lines_marks_to_fresh_se
     if recovered:
         restart_from(sim, backups(sim))
     sim.run_for(30)
-    erase(sim)
+    erase(sim, "another")
     sim.run_for(waited_s)
     second = dict(sim.store.values)
     sim.store.restore(first)
@@ -293,44 +288,7 @@ def test_a_store_that_is_restored_twice_applies_no_other_lines_marks_to_fresh_se
     assert resumable(sim)
 
 
-def test_a_folder_that_followed_a_line_without_its_name_takes_nothing_expired_from_one_that_has_it(monkeypatch):
-    monkeypatch.setattr(lines, "begin", lambda *args, begin=lines.begin: begin(*args[:3], mixed=True))
-    sim = running(QUIET, servers=4, retention_s=30)
-    ask_and_leave(sim)
-    sim.run_for(3)
-    start_stale = sim.faults.kill(sim.machines["s2"])
-    sim.run_for(45)
-    assert not resumable(sim)
-    starts = [sim.faults.kill(each) for each in sim.machines.values() if each.process.alive]
-    for name in ("s0", "s1", "s3"):
-        held = sim.machines[name].folder.contents[0]
-        held.logs = [[encode(replace(entries.decode(entry), lines=None)) for entry in log] for log in held.logs]
-    for cell, value in sim.store.values.items():
-        sim.store.values[cell] = json.dumps(json.loads(value) | {"lines": {}}).encode()
-    for start in [*starts, start_stale]:
-        start()
-    sim.run_for(8)
-    assert not resumable(sim)
-
-
-@pytest.mark.parametrize("served_s", [15, 25, 50])
-def test_a_copy_that_returns_after_the_record_was_lost_too_erases_nothing_that_was_asked_since(served_s):
-    sim = running(QUIET, retention_s=RETENTION_S)
-    sim.run_for(30)
-    erase(sim)
-    sim.store.restore({})
-    start = without_the_last(sim, [{}, {}])
-    ask_and_leave(sim)
-    sim.run_for(served_s)
-    start()
-    sim.run_for(5)
-    assert resumable(sim)
-
-
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk shows which of two lines came later")
-
-
-@pytest.mark.parametrize("stopped", [False, pytest.param(True, marks=UNKNOWN)])
+@pytest.mark.parametrize("stopped", [False, True])
 def test_a_copy_that_returns_after_the_record_was_lost_too_brings_back_nothing_that_was_erased_since(stopped):
     sim = running(QUIET, retention_s=RETENTION_S)
     sim.run_for(30)
@@ -343,42 +301,6 @@ def test_a_copy_that_returns_after_the_record_was_lost_too_brings_back_nothing_t
     start()
     sim.run_for(5)
     assert not resumable(sim)
-
-
-def test_no_write_of_a_carry_holds_every_session_of_the_line(monkeypatch):
-    sim, start_newer = from_old_disks()
-    for rider in range(riders := CHUNK_SESSIONS + 1):
-        table = sim.primary().node.copies[0].table
-        session = table.open(rider.to_bytes(12), Head(str(rider), SHORT))
-        session.touched = table.clock
-    sizes, write = [0], Primary.write
-    monkeypatch.setattr(Primary, "write", lambda self, *args: sizes.append(len(args[0])) or write(self, *args))
-    start_newer()
-    sim.run_for(3)
-    assert max(sizes) < riders
-
-
-def test_no_copy_reads_a_whole_line_at_once_and_each_moves_all_of_it(monkeypatch):
-    monkeypatch.setattr(session_log, "COMPACT_EVERY_ENTRIES", 5)
-    sim, start_newer = from_old_disks()
-    primary = sim.primary().node.cells[0].replica.role
-    for second in range(20):
-        sessions = [primary.table.open(bytes([second, n] * 6), Head(str(n), SHORT)) for n in range(100)]
-        for session in sessions:
-            session.touched = primary.table.clock
-        primary.write([session.piece(0) for session in sessions])
-        sim.run_for(1)
-    sim.run_for(20)
-    assert primary.table.archive.count >= 2000
-    monkeypatch.setattr(catch_up, "PAGE_SESSIONS", 300)
-    sizes, read = [], CellContents.touched_in
-    monkeypatch.setattr(CellContents, "touched_in", lambda *args: sizes.append(len(rows := read(*args))) or rows)
-    start_newer()
-    sim.run_for(5)
-    assert 0 < max(sizes) <= 500
-    for machine in sim.machines.values():
-        rows = machine.folder.contents[0].archived.values()
-        assert sum(row.touched > primary.table.clock - 60 for row in rows) >= 2000
 
 
 def test_one_servers_wrong_fleet_file_does_not_keep_the_text_of_a_cell_that_others_serve():
@@ -418,10 +340,10 @@ def test_an_erasure_from_a_copy_that_ran_on_ages_nothing_in_a_cell_that_is_out_o
     sim.reload(replace(fleet, cells=fleet.cells[1:]))
     start()
     sim.run_for(1)
-    erasings = [Erasing(machine.node, Erasure("lately")) for machine in sim.machines.values()]
-    sim.watch.excuse(wire.session_id("lately", SHORT))
+    sim.erasures.begin("lately")
+    for machine in sim.machines.values():
+        machine.node.erasures.add(owner("lately") + bytes(8))
     sim.run_for(1)
-    assert not any(0 in erasing.unconfirmed for erasing in erasings)
     sim.reload(fleet)
     sim.run_for(8)
     assert [resumable(sim, name=name) for name in ("probe", "lately")] == [True, False]
@@ -475,11 +397,82 @@ def test_a_record_that_was_rebuilt_still_keeps_an_erased_reply_from_returning_on
     assert not resumable(sim)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record is not written each time that the mark rises")
-def test_an_expired_reply_does_not_return_when_every_disk_is_old():
+def test_a_reply_that_returns_because_every_disk_is_old_expires_within_its_retention():
     sim, folders = backed_up_with_a_reply()
     sim.run_for(25)
-    if resumable(sim):
-        pytest.fail("it has not expired")
+    restart_from(sim, folders)
+    assert holders(sim)
+    sim.run_for(17)
+    assert holders(sim) == []
+
+
+def found_again(sim):
+    sim.store.restore({})
+    restart_from(sim, [{} for _ in sim.machines])
+
+
+@pytest.mark.parametrize("returning", ["s0", "s2"])
+@pytest.mark.parametrize("stopped", [False, True])
+@pytest.mark.parametrize(("first_s", "second_s"), [(12, 70), (70, 0), (70, 12)])
+def test_a_disk_of_another_founding_takes_nothing_from_a_replys_retention(first_s, second_s, stopped, returning):
+    sim = running(QUIET, retention_s=30, for_s=first_s)
+    old = sim.machines[returning].folder.copy()
+    found_again(sim)
+    sim.run_for(second_s)
+    ask_and_leave(sim)
+    sim.run_for(16)
+    others = [sim.faults.kill(each) for name, each in sim.machines.items() if stopped and name != returning]
+    for start in [sim.faults.restore(sim.machines[returning], old), *others]:
+        start()
+    sim.run_for(13)
+    assert len(holders(sim)) == 3
+    sim.run_for(9)
+    assert holders(sim) == []
+
+
+@pytest.mark.parametrize("current", range(3))
+def test_stale_copies_from_two_lines_bring_nothing_back_beside_one_current_disk(current):
+    sim, folders = running(QUIET, retention_s=15), []
+    for _ in range(2):
+        ask_and_leave(sim)
+        folders.append(backups(sim)[0])
+        restart_from(sim, backups(sim))
+    sim.run_for(20)
+    folders.insert(current, backups(sim)[current])
+    sim.faults.cut_from_records(sim.machines[f"s{current}"])  # so a stale disk leads
+    sim.machines[f"s{current}"].folder.sync_s = 0.1  # and the other answers it first
     restart_from(sim, folders)
     assert not resumable(sim)
+
+
+def test_a_copy_of_a_line_that_nobody_knows_is_not_served_once_the_retention_has_passed():
+    sim, folders = backed_up_with_a_reply()
+    found_again(sim)
+    sim.run_for(20)
+    start, probe = sim.faults.restore(sim.machines["s2"], folders[2]), Probe(sim)
+    sim.run_for(2)
+    sim.machines["s1"].folder.sync_s = 0.2
+    start()
+    table = sim.primary().node.copies[0].table
+    sim.run_until(lambda: table.get(wire.session_id("probe", SHORT)), 3, "the copy to be merged", step_s=0.001)
+    probe.resume(SHORT, 0)
+    assert probe.wait_for(wire.Error).code == "unknown_session"
+    sim.run_for(3)
+    assert holders(sim) == []
+
+
+def test_a_primary_whose_line_was_closed_elsewhere_keeps_every_session():
+    sim = running(3, retention_s=30)
+    ask_and_leave(sim)
+    sim.run_for(20)
+    table, odd = sim.primary().node.copies[0].table, sim.machines["s2"]
+    closed = table.line
+    sim.faults.kill(odd)()
+    sim.run_until(lambda: odd.process.alive, 2, "its start", step_s=0.0001)
+    odd.node.copies[0].table.meet({closed: (0, lines.CLOSED)})
+    sim.run_for(3)
+    assert table.marks[closed] == lines.CLOSED and len(holders(sim)) == 3
+    sim.faults.inject("power_cut")()
+    sim.run_for(3)
+    assert resumable(sim)
+    sim.conclude(waits_from_s=sim.now_s)

@@ -10,7 +10,6 @@ from simulated import LONG, Probe, scenario
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.wavering import WaveringTrial
-from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
 from draftcell.sessions.running_hash import hash_of
 from draftcell.settings import ControlSettings
@@ -116,20 +115,6 @@ def test_a_cell_does_not_go_on_from_its_own_older_copy_while_the_last_cell_is_si
     sim.run_for(3)
     resume(back, [], from_cell=4).wait_for(wire.Ack)
     assert back.tokens()[: len(shown)] == shown
-
-
-def test_an_answer_that_is_not_final_settles_nothing():
-    """Every server of the last release sends one."""
-    sim = fleet()
-    begin(sim)
-    piece = sim.primary().node.copies[0].table.get(SESSION).piece(0)
-    part(sim)
-    moved, primary = resume(Probe(sim, cell=4), [], from_cell=0), sim.primary(4)
-    sim.run_for(0.2)
-    answer = peer.Fetched(4, SESSION, "probe", piece, False, sim.record(4).epoch << 32)
-    sim.call(primary, lambda: primary.node.cells[4].receive(peer.Member("s1", 1), answer))
-    moved.wait_for(wire.Refuse)
-    assert not moved.tokens()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])

@@ -15,7 +15,6 @@ from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol.phone import Request
 from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
-from draftcell.sessions.table import Table
 
 SHORT_REPLIES = {"count": 2, "reply_tokens": 10, "think_s": 100}
 
@@ -58,7 +57,7 @@ def test_an_expired_session_that_comes_back_is_caught():
 
 def test_text_that_never_expires_is_caught(monkeypatch):
     _, custody = in_custody(retention_s=15)
-    monkeypatch.setattr(Table, "expire", lambda *_: None)
+    monkeypatch.setattr("draftcell.sessions.lines.marks_of", lambda lines: {})
     with pytest.raises(ViolationError, match="which nobody has used"):
         custody.await_expiry()
 

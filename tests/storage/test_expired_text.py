@@ -96,8 +96,8 @@ def test_one_riders_sessions_are_erased_under_load_and_an_old_disk_does_not_brin
         shutil.copytree(tmp_path / "c", tmp_path / "backup")
 
         partly = fleet.run("erase", "rider", "--timeout-s", 1)
-        assert (partly.returncode, holding(fleet, "abd")) == (1, [])
-        assert partly.stdout == "sessions erased: 6; cells: 1; servers: 3\n"
+        assert (partly.returncode, holding(fleet, "abd")) == (3, [])
+        assert partly.stdout.endswith("sessions erased: 6; servers: 3 of 4\n")
         assert partly.stderr.startswith("c: ")
 
         fleet.start("c")
@@ -129,7 +129,7 @@ def test_a_fleet_that_is_restored_from_backups_does_not_bring_an_erased_rider_ba
             store.execute("BEGIN EXCLUSIVE")
             partly = fleet.run("erase", "rider", "--timeout-s", 1)
         assert (partly.returncode, holding(fleet, "abc")) == (1, [])
-        assert partly.stderr.startswith("the record store has not taken cell 0's erasure")
+        assert partly.stderr.startswith("the record store has not taken the erasure")
         assert fleet.run("erase", "rider").returncode == 0
         for name in "abc":
             fleet.kill(name)

@@ -60,11 +60,11 @@ class Audit:
         A reply that is growing is checked again when it has doubled, and at a takeover.
         """
         for scheduler in self._resources.loop.schedulers:
-            if scheduler not in self._looked_at and (sample := self._best(scheduler.primary.table.recent(0))):
+            if scheduler not in self._looked_at and (sample := self._best(scheduler.primary.table.recent())):
                 return sample
         if self._clock.time() < self._next_at and not self._agreement.objection:
             return []
-        sessions = (session for copy in self._copies.values() for session in copy.table.recent(0))
+        sessions = (session for copy in self._copies.values() for session in copy.table.recent())
         return self._best(each for each in sessions if len(each.tokens) >= 2 * self._tried.get(each.id, 0))
 
     def _best(self, sessions: Iterable[Session]) -> list[Session]:

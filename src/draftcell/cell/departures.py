@@ -50,16 +50,11 @@ class Departures:
         self._context.send(asker, replace(answer, cell=cell, onward=None))
 
     def _send(self, service: Service, sender: str, fetch: Fetch) -> None:
-        context, answer = (
-            self._context,
-            Fetched(fetch.for_cell, fetch.session, fetch.phone, None, True, fetch.migration),
-        )
+        context, answer = self._context, Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
         session = context.copy.table.get(fetch.session)
         if session is not None and session.head.phone == fetch.phone:
-            answer.piece = session.piece(0)
+            answer.piece = replace(session.piece(0), touched=0, rank=(0, 0))  # they mean nothing in another cell
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
-        else:
-            context.copy.table.archive.confirm_absent(fetch.session)
         if fetch.detour and fetch.asker not in ("", sender):
             context.send(sender, replace(answer, cell=context.cell, onward=(fetch.asker, fetch.for_cell)))
         else:

@@ -7,6 +7,7 @@ So a founding and a recovery wait for them too, until the cell has been served f
 from collections.abc import Callable
 
 from draftcell.replication.timing import AUDIT_S
+from draftcell.sessions.lines import line_of
 from draftcell.settings import Fleet
 
 Candidates = dict[int, list[str]]  # by cell, present and former
@@ -50,7 +51,8 @@ class FormerCandidates:
         if cell not in self._former:
             return
         served_s, last = self._served.get(cell, (0, clock))
-        served_s += min(max(clock - last, 0), int(AUDIT_S))
+        if line_of(clock) == line_of(last):
+            served_s += min(max(clock - last, 0), int(AUDIT_S))
         self._served[cell] = served_s, clock
         if served_s > retention_s:
             former = self._former.pop(cell)

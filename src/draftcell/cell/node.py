@@ -76,7 +76,8 @@ class Node:
         self.records = ErasureStore(self.erasures, records, clock, start)
         self._former = former or FormerCandidates()
         self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
-        self.copies = Copies(disk, clock, fleet.retention_s)
+        self.copies = Copies(disk, clock, fleet.retention_s, self.erasures)
+        self.erasures.listeners.append(self._erase)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._erasure_links = ErasureLinks(self.erasures, self._peers)
@@ -206,7 +207,8 @@ class Node:
         cell = self.cells.get(cell_id)
         if cell is None or not cell.serving:
             return None
-        return [StoredSession(s.id.hex(), s.tokens.tolist()) for s in cell.context.copy.table.touched_since(0)]
+        table = cell.context.copy.table
+        return [StoredSession(s.id.hex(), s.tokens.tolist()) for s in table.touched_in(table.stamps())]
 
     def _hold(self, settings: CellSettings) -> Cell:
         fleet = self.resources.fleet
@@ -230,6 +232,13 @@ class Node:
         cell: Cell = Cell(settings, context, self.resources, self.cells)
         self.cells[settings.id] = cell
         return cell
+
+    def _erase(self, new: bytes) -> None:
+        names = owners(new)
+        for number, copy in self.copies.items():
+            if service := (cell := self.cells.get(number)) and cell.service:
+                service.session_manager.erasing(self._clock.time())
+            self.copies.erased += len(copy.erase(names)) * bool(service)
 
     def _tick(self) -> None:
         now = self._clock.time()
@@ -259,8 +268,10 @@ class Node:
         for cell in self.cells.values():
             if cell.service is None:
                 table = cell.context.copy.table
-                sessions = (each for each in table.sessions.values() if each.touched >= table.clock - int(SEAT_KEPT_S))
-                yield from ((session.id, session.head.request) for session in sessions if not session.finish)
+                running = (each for each in table.sessions.values() if not each.finish)
+                yield from (
+                    (each.id, each.head.request) for each in running if table.age_s(each.touched) <= SEAT_KEPT_S
+                )
 
     def _calm(self, now: float) -> bool:
         resources = self.resources
@@ -280,10 +291,11 @@ class Node:
         stalls = self.resources.stalls
         return self.resources.loop.runner.may_help(self._clock.time(), stalls.woke_at) and not stalls.stalling
 
-    def _own(self, cell: int) -> list[Container[bytes]]:
-        """The sessions that it checks even without lending: those that began here, and its copy of that cell's."""
-        held = [self.copies[cell].table.sessions] if cell in self.cells else []
-        return [*held, *(scheduler.placement.began for scheduler in self.resources.loop.schedulers)]
+    def _own(self, cell: int) -> list[Container[bytes]] | None:
+        """The sessions that it checks even without lending: those that began here, or any of a cell that it holds."""
+        if cell in self.cells and not self.cells[cell].replica.spare:
+            return None  # any, since it is sent all of that cell's text
+        return [scheduler.placement.began for scheduler in self.resources.loop.schedulers]
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         resources = self.resources

@@ -32,7 +32,7 @@ def sound(message: peer.PeerMessage) -> peer.PeerMessage:
         if fetched.session != message.session:
             raise ValueError("the answer holds another session")
         _check_text(fetched, fetched.head.request if fetched.head else None)
-    elif isinstance(message, peer.Holdings) and message.more and not message.seconds:
+    elif isinstance(message, peer.Holdings) and message.more and not message.stamps:
         raise ValueError("a page that others follow is empty")
     return message
 

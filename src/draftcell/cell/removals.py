@@ -2,7 +2,7 @@
 
 Its own file may be the only one that lacks the cell, and its copy may be the last, so it asks the others:
 
-- If the cell is served without it, the copy goes once the cell's clock has expired all of it, as a spare's does.
+- If the cell is served without it, the copy goes once the cell's marks have expired all of it, as a spare's does.
 - If most of them have the same cells as it has for `retention_s`, and none still holds this one, the cell was removed.
   The copy then leaves a note of how far it had got, since a server that was away keeps a shorter one.
 """
@@ -67,5 +67,5 @@ class Removals:
         copy, record = self._copies[theirs.cell], newest_of(absence.record, theirs.known)
         absence.record, counted = record, record is not None and self._name in record.holders
         waited = absence.seconds > copy.retention_s
-        if not counted and copy.table and waited and copy.table.expired_by(theirs.clock, copy.retention_s):
+        if not counted and copy.table and waited and copy.outlived(theirs, absence.seconds):
             copy.discard()

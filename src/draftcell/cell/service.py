@@ -242,7 +242,7 @@ class Service:
     def _asking_s(self) -> float:
         """How long the median recent prompt takes to upload on a perfect channel. 0 if there is none."""
         table = self._context.copy.table
-        sizes = [len(session.head.request.prompt.encode()) for session in table.recent(table.clock - int(SEAT_KEPT_S))]
+        sizes = [len(session.head.request.prompt.encode()) for session in table.recent(int(SEAT_KEPT_S))]
         share_bytes_s = self.scheduler.controller.uplink.bytes_s / max(len(self._links), 1)
         return median(sizes or [0]) / min(share_bytes_s, ASKING_BYTES_S)
 

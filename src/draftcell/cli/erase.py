@@ -1,23 +1,32 @@
 """`draftcell erase`"""
 
 import asyncio
+import random
+import re
+import secrets
 import sys
 import time
 
 import msgspec
 
-from draftcell.cell.erasure_rounds import ErasureRounds
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AdminClient, AdminError
-from draftcell.protocol.admin import ERASE_WITHIN_S, Erased
-from draftcell.settings import Fleet, load_fleet
+from draftcell.net.admin_client import AbsentError, AdminClient, AdminError
+from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
+from draftcell.sessions.erasures import owner, writes
+from draftcell.settings import Fleet, ServerSettings, load_fleet
+from draftcell.storage.records import opened
+from draftcell.storage.store import ANSWER_WITHIN_S, StoreError
 
 RETRY_S = 0.5
+ONLY_ABSENT = 3
 
 
-def erase(phone: str, /, *, fleet: FleetFile = LOCAL_FLEET, timeout_s: Seconds = 15.0) -> None:
-    """Erase one rider's sessions from every copy, in every cell. Exits with 1 if any may be left.
+def erase(phone: str, /, *, id: str | None = None, fleet: FleetFile = LOCAL_FLEET, timeout_s: Seconds = 15.0) -> None:
+    """Erase one rider's sessions from every copy, in every cell.
+
+    Exits with 0 once no server's files hold them. Exits with 3 if only servers that do not answer are left, each of
+    which erases them as soon as it is back. Exits with 1 if the erasure is unfinished for any other reason.
 
     A reply that the rider is reading ends in an error. Other riders notice nothing. It is safe to run again.
 
@@ -27,34 +36,65 @@ def erase(phone: str, /, *, fleet: FleetFile = LOCAL_FLEET, timeout_s: Seconds =
     ----------
     phone
         The name in the rider's tokens.
+    id
+        Finish the erasure that printed this id. That spares the sessions which the rider has begun since.
     timeout_s
-        How long to keep trying a server that does not answer, a cell that has no primary, or the record store.
+        How long to keep trying the servers and the record store.
     """
     if not phone or phone != phone.encode(errors="replace").decode():
         raise UserError("PHONE: give the name that is in the rider's tokens")
-    sys.exit(0 if asyncio.run(_erase(load_fleet(fleet), phone, time.monotonic() + timeout_s)) else 1)
+    if id is not None and not re.match(ERASURE_ID, id):
+        raise UserError("--id: give the 16 characters that the unfinished run printed")
+    settings, erasure = load_fleet(fleet), Erasure(phone, id or f"{secrets.randbits(63):016x}")
+    sys.exit(asyncio.run(_erase(settings, erasure, time.monotonic() + timeout_s)))
 
 
-async def _erase(fleet: Fleet, phone: str, deadline: float) -> bool:
-    servers = {server.name: server for server in fleet.servers}
-    rounds = ErasureRounds(phone, list(servers), [cell.id for cell in fleet.cells])
+async def _erase(fleet: Fleet, erasure: Erasure, deadline: float) -> int:
+    answers: dict[str, Erased] = {}
+    failures: dict[str, AdminError] = {}
 
-    async def tell(name: str, body: bytes) -> None:
+    async def tell(server: ServerSettings) -> None:
         try:
-            async with admin.request("POST", servers[name], "/erase", 2 * ERASE_WITHIN_S, body) as response:
-                rounds.answered(name, msgspec.json.decode(await response.read(), type=Erased))
+            async with admin.request("POST", server, "/erase", ERASE_WITHIN_S + 2, body) as response:
+                answers[server.name] = msgspec.json.decode(await response.read(), type=Erased)
         except AdminError as error:
-            rounds.failed(name, str(error))
+            failures[server.name] = error
 
+    body, unrecorded = msgspec.json.encode(erasure), "it has not been asked"
     async with AdminClient(fleet) as admin:
+        print(f"erasure {erasure.id}", flush=True)
         while True:
-            names, erasure = rounds.begin()
-            await asyncio.gather(*(tell(name, msgspec.json.encode(erasure)) for name in names))
-            if not rounds.has_news:
-                if not rounds.problems or time.monotonic() > deadline:
-                    break
-                await asyncio.sleep(RETRY_S)
-    print(rounds.summary)
-    for problem in rounds.problems:
-        print(problem, file=sys.stderr)
-    return not rounds.problems
+            unrecorded = unrecorded and await _record(fleet, owner(erasure.phone) + bytes.fromhex(erasure.id))
+            await asyncio.gather(*(tell(each) for each in fleet.servers if unrecorded or each.name not in answers))
+            if any(answer.recorded for answer in answers.values()):  # this machine need not reach the store itself
+                unrecorded = ""
+            left = [failures[server.name] for server in fleet.servers if server.name not in answers]
+            if not (unrecorded or left) or time.monotonic() > deadline:
+                break
+            await asyncio.sleep(RETRY_S)
+    sessions = sum(answer.sessions for answer in answers.values())
+    print(f"sessions erased: {sessions}; servers: {len(answers)} of {len(fleet.servers)}", flush=True)
+    return _verdict(erasure, unrecorded, left)
+
+
+async def _record(fleet: Fleet, packed: bytes) -> str:
+    """Why the record store lacks the erasure, if it may."""
+    try:
+        async with opened(fleet.records) as store, asyncio.timeout(2 * ANSWER_WITHIN_S):
+            while write := next(writes([packed[0]], await store.read_erasures([packed[0]]), packed), None):
+                if not await store.write_erasures(write):  # another erasure came first
+                    await asyncio.sleep(random.uniform(0, RETRY_S / 5))
+    except (StoreError, UserError, TimeoutError) as error:
+        return str(error) or "no answer in time"
+    return ""
+
+
+def _verdict(erasure: Erasure, unrecorded: str, left: list[AdminError]) -> int:
+    if not (unrecorded or left):
+        return 0
+    lines = [f"the record store has not taken the erasure: {unrecorded}"] if unrecorded else []
+    lines += [f"{error}; its files may still hold the text" for error in left]
+    if only_absent := not unrecorded and all(isinstance(error, AbsentError) for error in left):
+        lines.append("A server that does not answer erases the text as soon as it is back.")
+    print(*lines, f"To finish this erasure, run the command again with --id {erasure.id}", sep="\n", file=sys.stderr)
+    return ONLY_ABSENT if only_absent else 1

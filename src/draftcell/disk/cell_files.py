@@ -27,6 +27,7 @@ from draftcell.disk.segment import Extent, Segment, drop_repeats
 from draftcell.disk.writer_process import Version, leave_note
 from draftcell.ports import ArchiveChange, Compaction, Stored
 from draftcell.protocol.peer import Piece, encode
+from draftcell.sessions.lines import line_of, second_of, stamp_of
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +38,7 @@ NOTE_NAME, NOTE, NOTE_BYTES = "last-write", struct.Struct("<qq"), 48
 FULL_SEGMENT_BYTES = 1 << 30
 CHECKED_AT_START_BYTES = 24 << 20  # the rest is checked while the server runs
 FRAME_COST_BYTES = 1000  # checking one takes as long as checking this much more text
-NO_CHANGE = ArchiveChange([], [], 0, 1)
+NO_CHANGE = ArchiveChange([], [], {}, 1)
 
 
 class Manifest(Struct, array_like=True):
@@ -226,11 +227,15 @@ class CellFiles:
         """What becomes of those that stay."""
         spans: dict[int, list[Piece]] = {}
         for piece in (latest := {piece.session: piece for piece in change.added}).values():
-            spans.setdefault(piece.touched - piece.touched % change.span_s, []).append(piece)
+            spans.setdefault(piece.touched - second_of(piece.touched) % change.span_s, []).append(piece)
         added = {self._covering(since, since + change.span_s): pieces for since, pieces in spans.items()}
-        removed = {*latest, *(session for session, _ in change.removed)}
-        staying = [segment for segment in self.segments if segment in added or segment.until > change.mark]
-        return {segment: segment.write(removed, change.mark, added.get(segment, [])) for segment in staying}
+        removed = {*latest, *change.removed}
+        kept = {}
+        for segment in [] if change.clear else self.segments:
+            mark = stamp_of(line := line_of(segment.since), change.marks.get(line, 0))
+            if segment.until > mark:
+                kept[segment] = segment.write(removed, mark, added.get(segment, []))
+        return kept
 
     def _covering(self, since: int, until: int) -> Segment:
         for segment in self.segments:

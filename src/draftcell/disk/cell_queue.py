@@ -46,6 +46,7 @@ class CellQueue:
         self,
         files: CellFiles,
         link: socket.socket | None,
+        room: threading.Event,
         mend_top: Callable[[], object],
         damaged: Callable[[], object],
     ) -> None:
@@ -54,6 +55,7 @@ class CellQueue:
         self.problem = ""  # why writes fail, while they do
         self.written_again_at = -inf
         self._link = link
+        self._room = room  # until this is set, no write is tried
         self._mend_top = mend_top
         self._damaged = damaged
         self._loop = asyncio.get_running_loop()
@@ -100,7 +102,7 @@ class CellQueue:
                 with suppress(OSError, UserError):
                     self._commit_all()
                     if self.files.damage:
-                        self.files.commit(in_memory(), Compaction(NO_CHANGE, True, b"", False, False))
+                        self.files.commit(in_memory(), Compaction(NO_CHANGE, rotate=True))
                     if self.files.in_place():
                         break
                 time.sleep(RETRY_EVERY_S)
@@ -205,6 +207,8 @@ class CellQueue:
         self._mend()
 
     def _mend(self) -> None:
+        if not self._room.is_set():
+            raise OSError("its disk is full")
         if self.files.mend(self._mend_top):
             self.written_again_at = time.monotonic()
             log.error("%s: something deleted, moved or replaced its files, so they were written again", self.files.path)

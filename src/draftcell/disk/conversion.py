@@ -7,24 +7,22 @@ are the old files deleted. So a conversion that is cut short is either begun aga
 import logging
 import sqlite3
 from contextlib import closing
-from itertools import islice
 from pathlib import Path
 
 from draftcell.disk import layout
 from draftcell.disk.aside import delete, set_aside
-from draftcell.disk.cell_files import CellFiles
-from draftcell.disk.files import sync
+from draftcell.disk.files import sync, write_durably
+from draftcell.disk.frames import seal_all
+from draftcell.disk.old_copy import OldCopy
 from draftcell.disk.old_formats import OldFolder
 from draftcell.disk.waiting_disk import WaitingDisk
 from draftcell.errors import UserError
 from draftcell.net.clock import RealClock
-from draftcell.ports import ArchiveChange, Compaction
+from draftcell.ports import Stored
 from draftcell.replication.session_log import SessionLog
-from draftcell.sessions.archive import span_s
+from draftcell.sessions.erasures import unpack
 
 log = logging.getLogger(__name__)
-
-SAVED_AT_ONCE = 5000
 
 
 def convert(folder: Path, retention_s: int) -> None:
@@ -53,17 +51,23 @@ def convert(folder: Path, retention_s: int) -> None:
 def _rewrite(folder: Path, retention_s: int) -> bool:
     """False if anything was damaged."""
     _delete_drafts(folder)
+    disk, wholes = WaitingDisk(folder), {}
     with closing(OldFolder(folder)) as old:
         for cell, entries in (logs := old.logs()).items():
-            files, pieces = CellFiles(layout.cell_folder(folder, cell)), old.archived(cell)
-            files.commit(entries)
-            while page := list(islice(pieces, SAVED_AT_ONCE)):
-                files.commit([], Compaction(ArchiveChange([], page, 0, span_s(retention_s)), False, b"", False, False))
-    disk = WaitingDisk(folder)
-    for cell, stored in disk.load().items():
-        SessionLog(cell, disk, RealClock(), stored._replace(intact=old.intact), retention_s)
+            old_copy, copy = OldCopy(cell, entries), SessionLog(cell, disk, RealClock(), Stored([]), retention_s)
+            wholes[copy] = old_copy.write(copy, old.archived(cell), disk.finish)
+            _add_erasures(folder / layout.ERASURES, old_copy.erasures)
+    for copy, whole in wholes.items():
+        copy.whole = whole and old.intact
+        copy.save([])
     disk.finish()
     return old.intact and bool(logs or not any(folder.glob("sessions-*")))
+
+
+def _add_erasures(path: Path, packed: bytes) -> None:
+    if packed:
+        held = path.read_bytes() if path.exists() else b""
+        write_durably(path, held + seal_all(unpack(packed), len(held)))
 
 
 def _delete_drafts(folder: Path) -> None:

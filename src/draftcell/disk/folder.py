@@ -52,7 +52,7 @@ class DataFolder:
                 self._writer = Writer(self._lock)
                 undo.callback(self._writer.close)
                 convert(path, retention_s)
-                self.full = is_full(path)  # at the start. It then makes no write.
+                self.full = is_full(path)  # at the start. Writes then wait until there is room.
                 if not self.full:
                     self._mark_format()
                 files = {cell: CellFiles(layout.cell_folder(path, cell)) for cell in layout.cells_in(path)}
@@ -66,6 +66,7 @@ class DataFolder:
                 "%s. The server keeps what is sound, and takes the rest from others. Check its disk.", self.damage
             )
         self._writer.wait_until_started()
+        self._room = threading.Event()
         self._queues = {cell: self._new_queue(each) for cell, each in files.items()}
         self._mending = threading.Lock()
         self._closing = threading.Event()
@@ -74,6 +75,8 @@ class DataFolder:
         if self.full:
             log.error("%s: its disk is full, so the server gives what it holds, and saves nothing yet", path)
             self._sweeper.submit(self._await_room, retention_s)
+        else:
+            self._room.set()
 
     @property
     def problem(self) -> str:
@@ -92,16 +95,14 @@ class DataFolder:
     def archive(self, cell: int) -> ArchiveReader:
         return SegmentReader(self._queue(cell).files, self._damaged)
 
-    def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None:
-        if not self.full:
-            self._queue(cell).submit([entry], None, done)
+    def append(self, cell: int, entries: list[bytes], done: Callable[[], object]) -> None:
+        self._queue(cell).submit(entries, None, done)
 
-    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None:
-        if not self.full:
-            self._queue(cell).submit([compaction.entry], compaction, done)
+    def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callable[[], object]) -> None:
+        self._queue(cell).submit(entries, compaction, done)
 
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
-        if not (self._closing.is_set() or self.full):
+        if not self._closing.is_set():
             self._sweeper.submit(self._sweep, {each: each.look() for each in self._queues.values()}, older_than_s, done)
 
     def close(self) -> None:
@@ -116,7 +117,7 @@ class DataFolder:
         return self._queues[cell]
 
     def _new_queue(self, files: CellFiles) -> CellQueue:
-        return CellQueue(files, self._writer.link(), self._mend_top, self._damaged)
+        return CellQueue(files, self._writer.link(), self._room, self._mend_top, self._damaged)
 
     def _stop(self) -> bool:
         """False if the disk hangs."""
@@ -197,6 +198,5 @@ class DataFolder:
             with suppress(OSError):
                 delete_set_aside(self.path, retention_s)
             if not is_full(self.path):
-                log.warning("%s: its disk has room, so the server starts again", self.path)
-                return self._call_back(self._restart)
-        return None
+                self._room.set()
+                return

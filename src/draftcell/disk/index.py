@@ -6,8 +6,8 @@ That file is rows end to end. A later row for the same frame replaces an earlier
 import numpy as np
 
 # `order` is the first four bytes of an id, and then the frame's place. `second` counts from the start of the span.
-ROW = np.dtype([("order", "<i8"), ("size", "<u4"), ("second", "<i4"), ("owner", "<i4"), ("uses", "<u4")])
-BLOCK = -1  # the second of a block of text that sessions share. `uses` counts them.
+ROW = np.dtype([("order", "<i8"), ("size", "<u4"), ("second", "<i4"), ("owner", "<i4"), ("sum", "<u4")])
+BLOCK = -1  # the second of a block of text that sessions share. Its `sum` is not a checksum, but counts them.
 PLACES = 1 << 32
 
 Row = tuple[int, int, int, int, int]

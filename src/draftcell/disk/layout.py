@@ -9,6 +9,7 @@ from draftcell.disk.files import look, sync, write_durably
 from draftcell.errors import UserError
 
 FORMAT = 3
+ERASURES = "erasures"
 MARKER = f"format-{FORMAT}"  # an empty file, so that no flipped bit changes the format
 SQLITE = "entries.sqlite"  # formats 1 and 2 kept their number here, and now it holds nothing else
 NOTICE_BYTES = 512  # no file of those formats was so short

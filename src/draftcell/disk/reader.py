@@ -1,6 +1,5 @@
 """Reads of one cell's archive. None waits for a write or a sync."""
 
-from collections import Counter
 from collections.abc import Callable, Collection
 
 import numpy as np
@@ -10,9 +9,10 @@ from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.index import BLOCK, Row
 from draftcell.disk.open_file import CorruptError
 from draftcell.disk.segment import Segment
-from draftcell.ports import Listing
+from draftcell.ports import Totals
 from draftcell.protocol.peer import Piece
-from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.sessions.archive import SUM_MODULUS
+from draftcell.sessions.lines import line_of
 
 
 class SegmentReader:
@@ -24,40 +24,36 @@ class SegmentReader:
 
     def find(self, session: bytes) -> Piece | None:
         key = index.key(session)
-        found = self._read(lambda each: index.with_keys(each.rows, [key]) if index.has_key(each.rows, key) else [])
+        if not any(index.has_key(segment.rows, key) for segment in self._files.segments):
+            return None
+        found = self._read(lambda segment: index.with_keys(segment.rows, [key]))
         return next((piece for piece in found if piece.session == session), None)
 
-    def confirm_absent(self, session: bytes) -> None:
-        """The rows are in memory, so no damage can hide one."""
+    def totals(self) -> Totals:
+        totals: Totals = {}
+        for segment in self._files.segments:
+            seconds = (rows := segment.rows)["second"] - BLOCK
+            counts, sums = np.bincount(seconds)[1:], np.bincount(seconds, rows["sum"])[1:]
+            for second in counts.nonzero()[0].tolist():
+                count, total = totals.get(stamp := segment.since + second, (0, 0))
+                totals[stamp] = count + int(counts[second]), (total + int(sums[second])) % SUM_MODULUS
+        return totals
 
-    def listing(self, seconds: Collection[int]) -> Listing:
-        return {piece.session: (len(piece.tokens) // TOKEN_BYTES, piece.touched) for piece in self.touched_in(seconds)}
-
-    def touched_in(self, seconds: Collection[int]) -> list[Piece]:
+    def touched_in(self, stamps: Collection[int]) -> list[Piece]:
         def choose(segment: Segment) -> list[Row]:
-            wanted = [second - segment.since for second in seconds if segment.since <= second < segment.until]
+            wanted = [stamp - segment.since for stamp in stamps if segment.since <= stamp < segment.until]
             return _having(segment.rows, "second", wanted)
 
         return self._read(choose)
 
-    def report_missing(self, second: int) -> None:
-        raise CorruptError(f"{self._files.path} lacks a session of second {second}")
-
-    def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
-        found: Counter[int] = Counter()
-        for segment in self._files.segments:
-            seconds, numbers = np.unique(segment.rows["second"], return_counts=True)
-            pairs = zip(seconds.tolist(), numbers.tolist(), strict=True)
-            found.update({segment.since + s: n for s, n in pairs if s != BLOCK and segment.since + s >= since})
-        return list(dict(counts.items() ^ found.items()))
-
-    def owned_by(self, owner: bytes) -> list[Piece]:
-        return self._read(lambda segment: _having(segment.rows, "owner", [index.key(owner)]))
+    def owned_by(self, owners: Collection[bytes]) -> list[Piece]:
+        keys = [index.key(owner) for owner in owners]
+        return self._read(lambda segment: _having(segment.rows, "owner", keys))
 
     def latest(self, since: int, most: int) -> list[Piece]:
         last: list[tuple[Segment, Row]] = []
         for segment in self._files.segments:
-            if segment.until > since:
+            if segment.until > since and line_of(segment.since) == line_of(since):
                 rows = segment.rows
                 rows = rows[rows["second"] >= max(since - segment.since, 0)]
                 rows = rows[rows["second"].argsort()[::-1]]

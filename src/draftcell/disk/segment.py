@@ -5,22 +5,24 @@ Frames are only added, and overwritten with zeros when they are deleted. Each ho
 
 import os
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 from zlib import crc32
 
 import msgspec
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from draftcell.disk import frames, index
 from draftcell.disk.index import BLOCK, PLACES, Row
 from draftcell.disk.open_file import STEP_BYTES, OpenFile
 from draftcell.protocol.peer import Head, Piece, encode
-from draftcell.protocol.phone import Request
 from draftcell.sessions import texts
-from draftcell.sessions.table import owner
+from draftcell.sessions.archive import checksum
+from draftcell.sessions.erasures import owner
+from draftcell.sessions.session import version_of
 
 SESSION, TEXT = b"S", b"T"  # a frame's first byte. A whole piece follows, or a digest and its text.
 TEXT_START = len(TEXT) + texts.DIGEST_CHARS
@@ -68,11 +70,11 @@ class Segment:
 
     def rebuild(self, size: int) -> None:
         """Take the rows from the sound frames in that many bytes. Whatever else is there becomes a hole."""
-        holes, rows, self.extent = set(self.extent.holes), [], Extent(size)
+        holes, rows, self.extent = set(), [], Extent(size, holes=self.extent.holes)
         blocks: dict[str, Hole] = {}
         uses: Counter[str] = Counter()
         for place, length, body in (frame for step in self._steps() for frame in step):
-            if body is None or (place, length) in holes:
+            if body is None:
                 holes.add((place, length))
             elif body.startswith(TEXT):
                 blocks[body[len(TEXT) : TEXT_START].decode()] = place, length
@@ -84,14 +86,14 @@ class Segment:
                 holes.add((place, length))
         rows += [_block_row(digest, *blocks[digest], count) for digest, count in uses.items()]
         self.rows, self.damaged = index.merged(index.as_array(rows).tobytes()), False
-        self.extent = Extent(size, len(rows), holes=tuple(holes - {blocks[digest] for digest in uses}))
+        self.extent = Extent(size, len(rows), holes=_joined(holes - {blocks[digest] for digest in uses}))
 
     def check(self) -> Iterator[int]:
         """Compare the file with the rows, and set `damaged`. Between steps, it yields how many frames it has read."""
         for step in self._steps():
             places, (last, size, _) = self.rows["order"] % PLACES, step[-1]
             expected = set(places[(step[0][0] <= places) & (places < last + size)].tolist())
-            self.damaged |= expected != {place for place, _, body in step if body} - dict(self.extent.holes).keys()
+            self.damaged |= expected != {place for place, _, body in step if body}
             yield len(step)
 
     def pieces(self, rows: list[Row]) -> list[Piece]:
@@ -123,7 +125,7 @@ class Segment:
         news = news if index_size else after.tobytes()
         self._index = self._index or OpenFile(self._index_path, os.O_CREAT)
         self._index.write([(index_size, news)], index_size + len(news))
-        holes += tuple((row[0] % PLACES, row[1]) for row in dead)
+        holes += _joined((row[0] % PLACES, row[1]) for row in dead)
         return after, Extent(size + len(data), len(after), index_size + len(news), crc32(news, index_crc), holes)
 
     def zero_holes(self) -> None:
@@ -158,8 +160,8 @@ class Segment:
         return bytes(data), rows, dead
 
     def _row(self, piece: Piece, place: int, size: int) -> Row:
-        owner_key = index.key(owner(_head(piece).phone))
-        return index.key(piece.session) * PLACES + place, size, piece.touched - self.since, owner_key, 0
+        facts = index.key(owner(_head(piece).phone)), checksum(piece.session, version_of(piece))
+        return index.key(piece.session) * PLACES + place, size, piece.touched - self.since, *facts
 
     def stored(self, rows: list[Row]) -> list[tuple[Row, Piece]]:
         """With digests for their blocks."""
@@ -171,19 +173,26 @@ class Segment:
         return {body[len(TEXT) : TEXT_START].decode(): (row, body[TEXT_START:]) for row, body in bodies}
 
     def _bodies(self, rows: list[Row]) -> Iterator[tuple[Row, bytes]]:
-        for place, row in sorted((row[0] % PLACES, row) for row in rows):
-            if body := frames.unseal(self.file.read(place, row[1]), place, self.file.salt):
+        """Neighbours are read together, since each call may cost a wait for the GIL."""
+        placed, start, data = sorted((row[0] % PLACES, row) for row in rows), 0, b""
+        runs = dict(_joined((place, row[1]) for place, row in placed))
+        for place, row in placed:
+            if place in runs:
+                start, data = place, self.file.read(place, runs[place])
+            if body := frames.unseal(data[place - start : place - start + row[1]], place, self.file.salt):
                 yield row, body
             elif row[0] in self.rows["order"]:  # or else another thread has just deleted it
                 self.damaged = True
 
     def _steps(self) -> Iterator[list[tuple[int, int, bytes | None]]]:
-        """What `frames.scan` gives for the whole file. A step ends between two edges, so never inside a frame."""
+        """What `frames.scan` gives for the file without its holes. A step ends between two frames."""
         start, most = 0, STEP_BYTES
         while (left := self.extent.size - start) > 0:
-            data = self.file.read(start, min(most, left)).ljust(min(most, left), b"\0")
+            data = bytearray(self.file.read(start, min(most, left)).ljust(min(most, left), b"\0"))
+            for place, length in self.extent.holes:
+                np.frombuffer(data, np.uint8)[max(place - start, 0) : max(place + length - start, 0)] = 0
             if size := left if left <= most else data.rfind(frames.EDGE * 2) + 1:
-                found = frames.scan(data[:size], self.file.salt + start)
+                found = frames.scan(bytes(data[:size]), self.file.salt + start)
                 yield [(start + place, length, body) for place, length, body in found]
             start, most = start + size, STEP_BYTES if size else 2 * most
 
@@ -194,13 +203,25 @@ def drop_repeats(segments: list[Segment]) -> None:
     keys, counts = np.unique(orders // PLACES, return_counts=True)
     repeated, seen = keys[counts > 1].tolist(), set()
     copies = [(*copy, each) for each in segments for copy in each.stored(index.with_keys(each.rows, repeated))]
-    for row, piece, segment in sorted(copies, key=lambda copy: (copy[1].touched, len(copy[1].tokens)), reverse=True):
+    copies.sort(key=lambda copy: (copy[1].rank, len(copy[1].tokens), copy[1].touched), reverse=True)
+    for row, piece, segment in copies:
         if piece.session in seen:
             segment.extent = segment.extent._replace(frames=0, holes=(*segment.extent.holes, (row[0] % PLACES, row[1])))
         seen.add(piece.session)
     for segment in segments:
         if segment.extent.frames != len(segment.rows):
             segment.rebuild(segment.extent.size)
+
+
+def _joined(parts: Iterable[Hole]) -> tuple[Hole, ...]:
+    """Neighbours become one, up to about `STEP_BYTES`."""
+    runs: list[Hole] = []
+    for place, size in sorted(parts):
+        if runs and sum(runs[-1]) == place and runs[-1][1] < STEP_BYTES:
+            runs[-1] = runs[-1][0], runs[-1][1] + size
+        else:
+            runs.append((place, size))
+    return tuple(runs)
 
 
 def _head(piece: Piece) -> Head:
@@ -218,10 +239,14 @@ def _block_row(digest: str, place: int, size: int, uses: int) -> Row:
 
 
 def _packed(piece: Piece, head: Head) -> bytes:
-    """Without the fields that its request leaves at their defaults, which would be a twentieth of a small session."""
-    fields = list(astuple(head.request))
-    for default in reversed(Request.__struct_defaults__):
+    return encode(_without_defaults(replace(piece, head=replace(head, request=_without_defaults(head.request)))))
+
+
+def _without_defaults(struct: Struct) -> list[object]:
+    """The last fields would be a twentieth of a small session. One that is added with a default needs no new format."""
+    fields = list(astuple(struct))
+    for default in reversed(struct.__struct_defaults__):
         if fields[-1] != default:
             break
         fields.pop()
-    return encode(replace(piece, head=replace(head, request=fields)))
+    return fields

@@ -24,11 +24,11 @@ class WaitingDisk:
     def archive(self, cell: int) -> ArchiveReader:
         return SegmentReader(self._files(cell), lambda: None)
 
-    def append(self, cell: int, entry: bytes, done: Callable[[], object]) -> None:
-        self._writes.append((self._files(cell), [entry], None, done))
+    def append(self, cell: int, entries: list[bytes], done: Callable[[], object]) -> None:
+        self._writes.append((self._files(cell), entries, None, done))
 
-    def compact(self, cell: int, compaction: Compaction, done: Callable[[], object]) -> None:
-        self._writes.append((self._files(cell), [compaction.entry], compaction, done))
+    def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callable[[], object]) -> None:
+        self._writes.append((self._files(cell), entries, compaction, done))
 
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
         raise NotImplementedError("only a running server sweeps")

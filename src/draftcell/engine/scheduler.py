@@ -109,9 +109,7 @@ class CellScheduler:
         self.seats.follow_controller()
 
     def touch(self, session: Session) -> None:
-        self.primary.table.hold(session.id)  # or an archived one is forgotten if its seat lets go before the write
-        session.touched = self.primary.table.clock
-        self.outbox.add_piece(session.piece(len(session.tokens)))
+        self.outbox.add_piece(self.primary.table.touch(session))
 
     def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
         if seat.running and seat.session is not None:

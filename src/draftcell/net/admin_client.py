@@ -20,6 +20,7 @@ STATUS_WITHIN_S = 2.0
 COMMAND_WITHIN_S = 5.0
 SESSIONS_WITHIN_S = 60.0
 SHOWN_CHARS = 300
+AT_ONCE = 32  # calls. The time of each starts with its turn, so a small core makes a command slow, and not wrong.
 CERT_HAS_EXPIRED, NO_CHECK_TIME = 10, 0x200000  # OpenSSL's X509_V_ERR and X509_V_FLAG, which `ssl` does not name
 
 _stored_decoder = msgspec.json.Decoder(StoredSession)
@@ -27,6 +28,10 @@ _stored_decoder = msgspec.json.Decoder(StoredSession)
 
 class AdminError(UserError):
     """A server did not answer, or refused."""
+
+
+class AbsentError(AdminError):
+    """A server cannot be reached, or says nothing."""
 
 
 class ExpiredError(AdminError):
@@ -42,6 +47,7 @@ class AdminClient:
 
     def __init__(self, fleet: Fleet, expired: bool = False) -> None:
         self._fleet = fleet
+        self._turns = asyncio.Semaphore(AT_ONCE)
         name = f"operator-{secrets.token_hex(6)}"  # any fixed name could be revoked, and then nothing could undo that
         headers = Credentials(fleet.secret_file).headers("reload" if expired else "admin", name)
         if (tls := client_context(fleet.tls)) and expired:
@@ -62,14 +68,18 @@ class AdminClient:
         """A successful response. Any failure, also while it is read, is an `AdminError`."""
         url, timeout = self._fleet.admin_url(server) + path, aiohttp.ClientTimeout(within_s)
         try:
-            async with self._http.request(method, url, data=body, timeout=timeout, allow_redirects=False) as response:
+            async with (
+                self._turns,
+                self._http.request(method, url, data=body, timeout=timeout, allow_redirects=False) as response,
+            ):
                 if response.status >= 300:
                     text = " ".join((await response.content.read(SHOWN_CHARS)).decode(errors="replace").split())
                     raise AdminError(f"{server.name}: {text or response.reason}")
                 yield response
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             code = getattr(getattr(error, "certificate_error", None), "verify_code", None)
-            kind = ExpiredError if code == CERT_HAS_EXPIRED else AdminError
+            answers = isinstance(error, aiohttp.ClientSSLError | aiohttp.ClientResponseError | msgspec.DecodeError)
+            kind = ExpiredError if code == CERT_HAS_EXPIRED else AdminError if answers else AbsentError
             raise kind(f"{server.name}: {str(error) or 'no answer in time'}") from error
 
     async def status(self, server: ServerSettings, within_s: float = STATUS_WITHIN_S) -> ServerStatus:
@@ -85,8 +95,6 @@ class AdminClient:
     async def statuses(
         self, servers: Iterable[ServerSettings], within_s: float = STATUS_WITHIN_S
     ) -> dict[str, ServerStatus | AdminError]:
-        """Ask them all at once."""
-
         async def ask(server: ServerSettings) -> tuple[str, ServerStatus | AdminError]:
             try:
                 return server.name, await self.status(server, within_s)

@@ -20,6 +20,9 @@ class RealClock:
     def time(self) -> float:
         return time.monotonic() + self.offset_s
 
+    def date(self) -> float:
+        return time.time()
+
     def cpu_s(self) -> float:
         return time.process_time()
 

@@ -1,15 +1,14 @@
 """What a server's admin port returns, as JSON."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
 from draftcell.protocol.greeting import UNNAMED_RELEASE
-from draftcell.protocol.phone import Count
-from draftcell.protocol.ranges import Erasing
 
-ERASE_WITHIN_S = 10.0  # that a server waits for its standbys, and then for its disk
+ERASE_WITHIN_S = 10.0  # that a server waits for its disk
+ERASURE_ID = r"\A[0-7][0-9a-f]{15}\Z"  # the others are for erasures that an older release made
 
 Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
 
@@ -81,16 +80,14 @@ class Erasure(Struct, forbid_unknown_fields=True):
     """POST /erase"""
 
     phone: str
-    before: dict[Count, Erasing] = {}  # by cell: the second that its primary named. It names one if there is none.
+    id: Annotated[str, Meta(pattern=ERASURE_ID)]
 
 
 class Erased(Struct):
-    before: dict[int, int]  # those that were given, and those that this server named
-    sessions: int  # in the cells that it leads
-    recorded: dict[int, int]  # for those cells: the second that the record store has, so far
-    left: list[int] = []  # cells in which this server has a session of the rider all the same
-    # By cell that has left its fleet file: whether the record has the erasure. None if a later line's copy must say.
-    removed: dict[int, bool | None] = {}
+    """The erasure is on this server's disk, and none of its files holds the text."""
+
+    sessions: int  # in the cells that it led
+    recorded: bool  # it has seen the erasure in the record store
 
 
 class StoredSession(Struct):

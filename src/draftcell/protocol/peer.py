@@ -9,13 +9,14 @@ from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.message import Message
 from draftcell.protocol.phone import Count, Finish, Request
-from draftcell.protocol.ranges import Amount, Hash, Seconds, Serial
+from draftcell.protocol.ranges import Amount, Dated, Hash, Line, Second, Seconds, Serial, Stamp, Term
 
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
 
-Lines = dict[str, Count]  # by the name of a line of primaries: the second at which it began (`sessions.lines`)
+Lines = dict[Line, tuple[Second, Second]]  # each line's clock and mark (`sessions.lines`)
 Progress = tuple[Count, Serial]  # an epoch, and a write of its primary
+Rank = tuple[Term, Term]  # the term in which a phone's request was last taken, and its place among that term's
 
 
 class Member(Struct, array_like=True, frozen=True, gc=False):
@@ -33,9 +34,15 @@ class Record(Struct, frozen=True, gc=False):
     primary: Member
     standbys: tuple[Member, ...]
     quorum: Count = 0  # not 0 in a recovery, whose members are disks that vouch for nothing
-    unmerged: tuple[str, ...] = ()  # disks that may hold more; only the last release goes on without any
+    unmerged: tuple[str, ...] = ()  # disks that may hold more; only in a record that 0.3.0 stored
     skips: bool = False  # acks may skip one standby, so whoever takes over must first merge another server's copy
     reserve: Member | None = None  # awaited while a standby is skipped
+    dated: Dated = 0  # the date of the last founding or recovery, in microseconds, or more if a known term was higher
+
+    @property
+    def term(self) -> int:
+        """Ranks this epoch above all before it, even one that a restored store and blank disks have forgotten."""
+        return self.dated + self.epoch
 
     @property
     def members(self) -> tuple[Member, ...]:
@@ -65,17 +72,51 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
     request: Request
 
 
+class Origin(Struct, array_like=True, frozen=True, gc=False):
+    """Of a session that a release before 0.5.0 stored (`sessions.converted`)."""
+
+    cell: Count
+    touched: Stamp  # as it was converted
+    progress: Progress  # of the copy that held it
+
+
 class Piece(Struct, array_like=True, gc=False):
     """Part of a session, from position `start` to the sender's end. A piece that starts at 0 has the head."""
 
     session: bytes
-    touched: Count
+    touched: Stamp
     start: Count
     tokens: bytes  # four bytes each, little-endian
     finish: Finish
     head: Head | None
-    before: Hash | None = None  # the running hash of any tokens before `start`; the last release gives none
-    overrules: bool = False  # a whole piece that replaces a reply which differs from it
+    before: Hash = 0  # the running hash of the tokens before `start`
+    rank: Rank = (0, 0)
+    named: bytes = b""  # the ids of its owner's erasures that were known when the session was made
+    origin: Origin | None = None
+
+
+class Version(Struct, array_like=True, frozen=True, gc=False):
+    """Stands for one copy of a session."""
+
+    touched: Stamp
+    rank: Rank
+    length: Count
+    text_hash: Hash
+
+    def beats(self, other: "Version") -> bool:
+        """Whether this copy's text is kept, whole, when the two meet.
+
+        A primary takes a request only once it has all that was shown, and shows tokens only of requests that it took.
+        So the copy with the later request agrees with all that was shown, even if it is the shorter.
+        """
+        return (self.rank, self.length, self.text_hash) > (other.rank, other.length, other.text_hash)
+
+
+class Removal(Struct, array_like=True, frozen=True, gc=False):
+    """What is left of a copy that was dropped with its cell."""
+
+    progress: Progress  # how far it had got
+    lines: tuple[Line, ...]  # that it knew. It says nothing of any other.
 
 
 class Condition(Struct, array_like=True, frozen=True, gc=False):
@@ -117,48 +158,34 @@ class Step(Message):
 class Lead(Step):
     record: Record
     deaf: bool  # the primary hears no standby, so this is no sign that the cell is served
-    needed: bool | None = None  # the primary cannot go on without this server's copy; the last release does not say
+    needed: bool  # the primary cannot go on without this server's copy
 
 
 class Join(Step):
     """The epoch and its primary are on the standby's disk."""
 
     condition: Condition
-    skippable: bool = True  # read only by servers of the last release
-    moves_lines: bool = False  # as the last release does not
 
 
 class Compare(Step):
     """Every write after `seq` follows this."""
 
     seq: Serial
-    sums: dict[Count, int]
-    first: Count  # earlier seconds are left out
+    sums: dict[Stamp, int]
+    first: Stamp  # stamps with an earlier `lines.place` are left out
     most: Count  # sessions to list in the answer, roughly
-    clock: Count
-    erasures: dict[bytes, Count]  # all that the primary knows of
-    text_sums: dict[int, int] = {}
-    lines: Lines | None = None  # the last release gives none
-    serving: bool = False  # the primary has merged all that it needs
+    clock: Stamp
+    lines: Lines
 
 
 class Holdings(Step):
     whole: bool
-    clock: Count
-    mark: Count
-    seconds: list[Count]  # whose sums differ
-    sessions: dict[bytes, tuple[Count, Count]]  # of those seconds: each one's length, and when it was touched
-    more: bool  # later seconds differ too
-    erasures: dict[bytes, Count]
-    hashes: dict[bytes, int] = {}  # of those sessions' replies
-    in_step_epoch: Count = 0  # the last in which this copy held all that its primary did
-    lines: Lines | None = None
-    in_step_seq: Serial = 0  # up to this write at least
-    removed: Progress | None = None  # how far it had got, if it was dropped with its cell
-
-    @property
-    def progress(self) -> Progress:
-        return self.in_step_epoch, self.in_step_seq
+    lines: Lines
+    stamps: list[Stamp]  # whose sums differ
+    sessions: dict[bytes, Version]  # with those stamps
+    more: bool  # later stamps differ too
+    progress: Progress = (0, 0)  # up to which this copy last held all that its primary did
+    removed: Removal | None = None
 
 
 class Fill(Step):
@@ -170,7 +197,8 @@ class Fill(Step):
 
 class Filled(Step):
     pieces: list[Piece]
-    differing: list[bytes] = []  # sessions whose pieces it refused, since it holds another text
+    yielded: list[bytes] = []  # sessions of which it held another text, and has given that up
+    kept: list[bytes] = []  # and those whose text there has won, so that the primary must fetch it
 
 
 class Write(Step):
@@ -179,11 +207,9 @@ class Write(Step):
     record: Record
     deaf: bool
     in_step: bool  # with this write, the standby has everything
-    clock: Count
-    mark: Count
+    clock: Stamp
     pieces: list[Piece]
-    erasures: dict[bytes, Count]  # new ones
-    lines: Lines | None = None  # if they have changed
+    lines: Lines | None = None  # those that have changed
 
 
 class Confirm(Step):
@@ -247,9 +273,8 @@ class Witness(Message):
     lost: bool  # it neither leads the cell nor hears a primary
     whole: bool  # its copy once completed a catch-up
     condition: Condition
-    holds: bool = True  # its copy has sessions
-    clock: Count = 0
-    lines: Lines | None = None
+    clock: Stamp = 0
+    lines: Lines = {}
     former: tuple[str, ...] = ()  # the cell's candidates under its earlier fleet files
     added_with: tuple[str, ...] = ()  # the cell's candidates, if this process saw it added and they are still the same
 
@@ -267,10 +292,11 @@ class Fetch(Message):
 
 
 class Fetched(Message):
+    """The standbys confirmed this primary after it was asked, so nobody had more."""
+
     session: bytes
     phone: str
     piece: Piece | None
-    final: bool  # the standbys confirmed this primary after it was asked, so nobody had more
     migration: int = 0
     host: str = ""  # the server that has the text cached, if it may go on checking it
     onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it

@@ -2,51 +2,51 @@
 
     (Compare -> Holdings -> (Fill -> Filled)*)+
 
-Each round compares the checksums of each second of the cell's clock, and mends one page of the seconds that differ.
-The last round is the first whose page holds them all. Mended seconds agree from then on, so an interrupted catch-up
-keeps its progress. Each Fill is sized to pass in a fraction of a second, since live writes queue behind it.
+Each round compares the checksums of each stamp, and mends one page of the stamps that differ. The present line comes
+last, so a session that is touched meanwhile cannot move to a page that is done. The last round is the first whose page
+holds them all. Mended stamps agree from then on, so an interrupted catch-up keeps its progress. Each Fill is sized to
+pass in a fraction of a second, since live writes queue behind it.
 
-Replies that differ are found by their hashes. The one that is kept is then sent whole.
+Replies that differ are found by their hashes. The one that wins is then sent whole.
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from draftcell.ports import Listing
-from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, encode
+from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, Version, encode
 from draftcell.replication.timing import LIVE_S
-from draftcell.sessions.disputes import Disputes, Keep
-from draftcell.sessions.table import Session, Table
+from draftcell.sessions import lines
+from draftcell.sessions.session import Session, version_of
+from draftcell.sessions.table import Table
 
 PAGE_SESSIONS = 4000
 CHUNK_SESSIONS = 500
 CHUNK_S = 0.12  # besides the round trip
 FIRST_BYTES, LEAST_BYTES, MOST_BYTES = 64_000, 4_000, 1_000_000
 
-ABSENT = (-1, -1)
+
+class Adopted(NamedTuple):
+    pieces: list[Piece]  # that bring the other copies to what the table now holds
+    replaced: list[Session]  # their texts gave way, where the others only grew
 
 
-def page(table: Table, seconds: list[int], most: int) -> tuple[list[int], Listing]:
-    """The first seconds, until they hold `most` sessions. The live ones never stop changing, so they stay together."""
-    count = len(table.first_seconds(seconds, most))
-    if count < len(seconds) and seconds[count] < table.clock - LIVE_S:
-        seconds = seconds[:count]
-    return seconds, table.listing(seconds)
+def page(table: Table, stamps: list[int], most: int) -> tuple[list[int], dict[bytes, Version]]:
+    """The first stamps, until `most` sessions have them. The live ones never stop changing, so they stay together."""
+    count, now = len(table.first_stamps(stamps, most)), table.clock
+    if count < len(stamps) and lines.place(stamps[count], now) < lines.place(now, now) - LIVE_S:
+        stamps = stamps[:count]
+    return stamps, {session.id: session.version for session in table.touched_in(stamps)}
 
 
-def holdings(table: Table, whole: bool, in_step_epoch: int, compare: Compare) -> Holdings:
-    ours, theirs = table.sums(), compare.sums
-    unequal = {s for s in ours.keys() | theirs if ours.get(s) != theirs.get(s)}
-    unequal |= {s for s, total in table.text_sums().items() if compare.text_sums.get(s, total) != total}
-    differing = sorted(second for second in unequal if second >= compare.first)
-    seconds, sessions = page(table, differing, compare.most)
-    listed = table.touched_in(seconds)
-    hashes = {session.id: session.hash_at(len(session.tokens)) for session in listed}
-    step, standing = (compare.cell, compare.epoch, compare.sync), (whole, table.clock, table.mark)
-    more = seconds != differing
-    return Holdings(*step, *standing, seconds, sessions, more, table.erasures, hashes, in_step_epoch, table.lines)
+def holdings(table: Table, whole: bool, compare: Compare) -> Holdings:
+    ours, theirs, place = table.sums(), compare.sums, partial(lines.place, now=compare.clock)
+    unequal = (stamp for stamp in ours.keys() | theirs if ours.get(stamp) != theirs.get(stamp))
+    differing = sorted((stamp for stamp in unequal if place(stamp) >= compare.first), key=place)
+    stamps, sessions = page(table, differing, compare.most)
+    step = compare.cell, compare.epoch, compare.sync
+    return Holdings(*step, whole, table.lines, stamps, sessions, stamps != differing)
 
 
 def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
@@ -56,7 +56,7 @@ def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
         session = table.get(session_id)
         if session is None or size > fill.most_bytes:
             break
-        pieces.append(session.piece(start))
+        pieces.append(session.piece(min(start, len(session.tokens))))
         size += len(encode(pieces[-1]))
     return pieces
 
@@ -64,20 +64,18 @@ def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
 class CatchUp:
     """The primary's side of one attempt. It owns the page in hand, and the size of the next chunk."""
 
-    def __init__(self, step: tuple[int, int, int], gives: bool, name: str, disputes: Disputes) -> None:
+    def __init__(self, step: tuple[int, int, int], gives: bool, differed: Callable[[bytes, str], object]) -> None:
         """`step` is the cell, the epoch and the attempt's number. Unless it `gives`, it only takes."""
         self.gives = gives
         self.comparing = True
-        self.holdings = Holdings(*step, False, 0, 0, [], {}, False, {}, lines={})  # the page in hand
+        self.holdings = Holdings(*step, False, {}, [], {}, False)  # the page in hand
         self.taken = False  # the primary has all that the other copy had
         self.asked_seq = 0  # the last write before the Compare or Fill that has yet to be answered
         self.moved_bytes = 0
         self._step = step
-        self._name = name  # of the other server
-        self._disputes = disputes
-        self._disputed: set[bytes] = set()  # among those to mend
-        self._put_off = False  # texts are left to differ, so no later round could find the copies agreed
-        self._first = 0  # the second at which this round began
+        self._differed = differed
+        self._unjoined: set[bytes] = set()  # among those to mend: the other's text wins, and must come whole
+        self._first = 0  # the place of the stamp at which this round began
         self._next_first: int | None = None  # and at which the next will, unless this is the last
         self._compared_clock = 0
         self._live: dict[bytes, int] = {}  # when each live session had been touched, at the Compare
@@ -91,54 +89,55 @@ class CatchUp:
         self.comparing, self.asked_seq = True, seq
         self._compared_clock, self._adopted = table.clock, []
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
-        first = max(self._first, table.mark)
-        sums, text_sums = ({s: each[s] for s in each if s >= first} for each in (table.sums(), table.text_sums()))
-        return Compare(
-            *self._step, seq, sums, first, PAGE_SESSIONS, table.clock, table.erasures, text_sums, table.lines
-        )
+        sums = {stamp: total for stamp, total in table.sums().items() if lines.place(stamp, table.clock) >= self._first}
+        return Compare(*self._step, seq, sums, self._first, PAGE_SESSIONS, table.clock, table.lines)
 
     def adopted(self, pieces: list[Piece]) -> None:
-        """Another copy's pieces can move a session to any past second, even to one on which both sums agreed."""
+        """Another copy's pieces can move a session to any past stamp, even to one on which both sums agreed."""
         if self.comparing:
             self._adopted += [piece.session for piece in pieces]
 
     def compared(self, holdings: Holdings, table: Table) -> None:
         self.comparing, self.holdings, theirs = False, holdings, holdings.sessions
-        self._disputes.met(holdings.progress)
-        seconds, ours = page(table, holdings.seconds, PAGE_SESSIONS) if self.gives else (holdings.seconds, {})
-        if holdings.more or seconds != holdings.seconds:
-            self._next_first = seconds[-1] + 1
+        stamps, ours = page(table, holdings.stamps, PAGE_SESSIONS) if self.gives else (holdings.stamps, {})
+        if holdings.more or stamps != holdings.stamps:
+            self._next_first = lines.place(stamps[-1], table.clock) + 1
         else:
-            self._next_first = 0 if self._first and self.gives and not self._put_off else None
-        differing = [each for each in theirs | ours if theirs.get(each) != ours.get(each) or self._differs(each, table)]
-        self._to_mend = deque(dict.fromkeys([*differing, *(self._moved(seconds, table) if self.gives else ())]))
+            self._next_first = 0 if self._first and self.gives else None
+        differing = [each for each in theirs | ours if theirs.get(each) != ours.get(each)]
+        self._to_mend = deque(dict.fromkeys([*differing, *(self._moved(stamps, table) if self.gives else ())]))
 
-    def take(self, filled: Filled, table: Table) -> tuple[list[Piece], bool]:
-        """Merge the answer to a Fill. Returns the pieces that the table now holds, and whether none left a gap."""
-        taken, joined = [], True
-        self._disputed.update(filled.differing)
+    def take(self, filled: Filled, table: Table) -> Adopted:
+        """Merge the answer to a Fill. A session on which the two copies cannot yet agree is mended again."""
+        adopted = Adopted([], [])
+        for session_id in filled.yielded:
+            self._differed(session_id, "this server's text is kept")
+        self._unjoined.update(filled.kept)
+        self._to_mend.extendleft(filled.kept)
         for piece in filled.pieces:
-            if piece.touched < table.mark and table.get(piece.session) is None:
+            theirs, ours = version_of(piece), table.get(piece.session)
+            text, differs = ours and ours.tokens, ours is not None and ours.contradicts(piece)
+            if not table.merge(piece):
+                self._unjoined.add(piece.session)
+                self._to_mend.appendleft(piece.session)
                 continue
-            if table.merge(piece):
-                taken.append(piece)
-            elif not table.contradicts(piece):
-                joined = False
-            elif not piece.start and self._disputes.keep(self.holdings.progress) is Keep.THEIRS:
-                self._disputes.found(piece.session, self._name, Keep.THEIRS)
-                table.merge(replace(piece, overrules=True))
-                taken.append(piece)
-            else:
-                self._disputed.add(piece.session)
-        return taken, joined
+            self.holdings.sessions.pop(piece.session, None)
+            if (session := table.get(piece.session)) is None:
+                continue
+            if replaced := ours is not None and session.tokens is not text:
+                adopted.replaced.append(session)
+            if differs:
+                self._differed(session.id, "the other text is kept" if replaced else "this server's text is kept")
+            if not session.begins_with(theirs.length, theirs.text_hash):
+                self._to_mend.append(session.id)
+            adopted.pieces.append(session.piece(min(piece.start, len(session.tokens))))
+        return adopted
 
     def filled(self, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
         """False if the other copy no longer has what it listed."""
         answered, unanswered = self._wanted[: len(pieces)], self._wanted[len(pieces) :]
-        self._to_mend.extendleft([*unanswered, *sorted(self._disputed)])
+        self._to_mend.extendleft(unanswered)
         self._wanted = []
-        for session_id in set(answered) - self._disputed:
-            self.holdings.sessions.pop(session_id, None)
         sent_at, size = self._sent
         size += len(encode(pieces))
         self.moved_bytes += size
@@ -161,9 +160,9 @@ class CatchUp:
         self._first = self._next_first
         return self.compare(seq, table)
 
-    def _moved(self, seconds: Iterable[int], table: Table) -> list[bytes]:
-        """Sessions that were touched after the Compare, and so may have left one of these seconds."""
-        differing = set(seconds)
+    def _moved(self, stamps: Iterable[int], table: Table) -> list[bytes]:
+        """Sessions that were touched after the Compare, and so may have left one of these stamps."""
+        differing = set(stamps)
         if not differing:
             return []
         recent = table.touched_since(min(self._compared_clock, table.clock))
@@ -174,37 +173,21 @@ class CatchUp:
         fill, size = Fill(*self._step, seq, [], [], self._chunk_bytes), 0
         while self._to_mend and size < self._chunk_bytes and len(fill.pieces) + len(fill.wanted) < CHUNK_SESSIONS:
             session = table.get(session_id := self._to_mend.popleft())
-            if session is not None and self._differs(session_id, table):
-                size += self._settle(session, fill)
-                continue
-            their_length, their_touched = self.holdings.sessions.get(session_id, ABSENT)
-            length, touched = (len(session.tokens), session.touched) if session is not None else ABSENT
-            start = max(0, min(their_length, length))
-            if self.gives and session is not None and (length > their_length or touched > their_touched):
-                fill.pieces.append(session.piece(start))
-                size += len(encode(fill.pieces[-1]))
-            if (their_length > length or their_touched > touched) and max(their_touched, touched) >= table.mark:
-                fill.wanted.append((session_id, start))
+            theirs, ours = self.holdings.sessions.get(session_id), session.version if session else None
+            if theirs is not None and lines.expired(theirs.touched, table.marks):
+                theirs = None
+            if session_id in self._unjoined or (theirs and not ours):
+                self._unjoined.discard(session_id)
+                fill.wanted.append((session_id, 0))
+            elif theirs and ours and _has_news(theirs, ours, table.clock):
+                fill.wanted.append((session_id, min(theirs.length, ours.length)))
+            if self.gives and session and ours and (not theirs or _has_news(ours, theirs, table.clock)):
+                joins = theirs is not None and session.begins_with(theirs.length, theirs.text_hash)
+                if not (theirs and theirs.beats(ours)):  # or else the answer brings the stamps together
+                    fill.pieces.append(session.piece(theirs.length if theirs and joins else 0))
+                    size += len(encode(fill.pieces[-1]))
         return fill
 
-    def _differs(self, session_id: bytes, table: Table) -> bool:
-        """A longer copy's hash cannot be checked here. The piece that is then asked for shows it."""
-        if session_id in self._disputed or session_id not in self.holdings.sessions:
-            return session_id in self._disputed
-        session, (length, _) = table.get(session_id), self.holdings.sessions[session_id]
-        if session is None or length > len(session.tokens):
-            return False
-        return not session.begins_with(length, self.holdings.hashes.get(session_id))
 
-    def _settle(self, session: Session, fill: Fill) -> int:
-        """Returns the bytes that this adds to the Fill."""
-        self._disputed.discard(session.id)
-        if (kept := self._disputes.keep(self.holdings.progress)) is Keep.THEIRS:
-            fill.wanted.append((session.id, 0))
-            return 0
-        self._disputes.found(session.id, self._name, kept)
-        self._put_off |= kept is Keep.BOTH
-        if kept is Keep.BOTH or not self.gives:
-            return 0
-        fill.pieces.append(replace(session.piece(0), overrules=True))
-        return len(encode(fill.pieces[-1]))
+def _has_news(copy: Version, other: Version, now: int) -> bool:
+    return copy.beats(other) or lines.later(other.touched, copy.touched, now) != other.touched

@@ -9,13 +9,13 @@ There are three ways in, and each ends in a compare-and-swap:
 Waiting times only choose among servers that may all safely claim.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Handover, Member, Record, Witness
-from draftcell.replication.marks import Marks
+from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Record, Witness
 from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.sessions.lines import behind_s
 
 EPOCH_LEAP = 1000  # past any epoch that servers which are given up may have reached among themselves
 WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
@@ -27,10 +27,10 @@ class Claim:
     reason: str
     absent: tuple[str, ...] = ()  # listed servers that did not answer
     request: Handover | None = None
-    marks: Marks = field(default_factory=Marks)  # that are stored with the record
     without: frozenset[str] = frozenset()  # servers that an operator has given up
     former: tuple[str, ...] = ()  # candidates under earlier fleet files
     era: str = ""  # of the store, in which it was made
+    lines: tuple[Lines, ...] = ()  # of each server that answered
 
 
 @dataclass(frozen=True)
@@ -49,11 +49,18 @@ class Poll:
     all_heard_s: float = 0.0  # for which `awaited` has been empty
     emptied: bool = False  # this process dropped its copy, and has not caught up since
     outsiders: tuple[str, ...] = ()  # servers that are no candidates, and that a founding has yet to hear
+    date_s: float = 0.0  # by this server's clock, which may be wrong
 
     @property
     def record(self) -> Record | None:
         """The newest that anyone has seen, in case the store was rolled back."""
         return newest_of(self.stored, *(witness.known for witness in self.answers.values()))
+
+    @property
+    def dated(self) -> int:
+        """For a founding or a recovery: above every term that anyone remembers, and no earlier than the date."""
+        records = filter(None, (self.stored, *(witness.known for witness in self.answers.values())))
+        return max(0, int(self.date_s * 1e6), *(record.term for record in records))
 
     @property
     def former(self) -> tuple[str, ...]:
@@ -80,13 +87,10 @@ class Poll:
 
     @property
     def listed(self) -> bool:
-        """This process may take over. One that has dropped its copy counts as restarted.
-
-        None may where the last release went on without a disk, so no handover ends that service for a mere wait.
-        """
+        """This process may take over. One that has dropped its copy counts as restarted."""
         record = self.record
         current = self.sure and record == self.stored and not self.emptied
-        return current and record is not None and self.me in record.members and not (record.quorum or record.unmerged)
+        return current and record is not None and self.me in record.members and not record.quorum
 
     def silent(self, names: list[str]) -> list[str]:
         answered = {member.name for member in self.answers}
@@ -128,7 +132,7 @@ def _found(poll: Poll) -> Claim | str:
     if poll.awaited or len(founders) < 2:
         return f"a new cell needs {', '.join(poll.awaited or poll.unheard)} to answer"
     standbys = tuple(member for name in founders[1:] for member in poll.answers if member.name == name)
-    return _claim(poll, Record(0, 0, poll.me, standbys), "the cell is new", ())
+    return _claim(poll, Record(0, 0, poll.me, standbys, dated=poll.dated), "the cell is new", ())
 
 
 def _take_over(poll: Poll, record: Record) -> Claim | str:
@@ -186,19 +190,19 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     if poll.request is None and (led := [member for member, witness in poll.answers.items() if not witness.lost]):
         return "" if poll.me in led else f"{led[0].name} still leads, or hears a primary"
     if poll.awaited:
-        restarted = poll.me not in record.members or record.quorum or record.unmerged or poll.emptied
+        restarted = poll.me not in record.members or record.quorum or poll.emptied
         why = "a restarted disk may be old" if restarted else "the record store may have been restored"
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
     if len(poll.answers) < 2:
         return "recovery needs a second server"
-    latest = max(witness.clock for witness in poll.answers.values())
     order = [*record.names, *sorted(member.name for member in poll.answers)]
 
     def rank(member: Member) -> tuple[int, ...]:
         """A disk that is far behind would have much to fetch. Cells go home, or else spread over those that are up."""
         disk, away = poll.answers[member], member.name != poll.candidates[0]
         spare = member.name not in (electors(poll.stored, disk.known) or record.names)
-        unfit = disk.condition.stalled, spare, not disk.whole, latest - disk.clock > GIVE_UP_S
+        behind = any(behind_s(disk.lines, other.lines) > GIVE_UP_S for other in poll.answers.values())
+        unfit = disk.condition.stalled, spare, not disk.whole, behind
         running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
         return *unfit, disk.condition.draining, not running, away, disk.condition.cells, order.index(member.name)
 
@@ -212,7 +216,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         member.name for member in poll.answers if member != poll.me
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)
-    recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1)
+    recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1, dated=poll.dated)
     reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
     return _claim(poll, recovery, reason, tuple(poll.silent(others)))
 
@@ -225,4 +229,5 @@ def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...]) -> 
     epoch = last + 1 + (names.index(poll.me.name) - last) % len(names)
     reason += f", without {', '.join(sorted(without))}" if without else ""
     claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me)
-    return Claim(claimed, reason, absent, poll.request, without=without, former=poll.former)
+    lines = tuple(witness.lines for witness in poll.answers.values())
+    return Claim(claimed, reason, absent, poll.request, without, poll.former, lines=lines)

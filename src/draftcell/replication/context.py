@@ -58,7 +58,7 @@ class Context:
     def log(self, sentence: str) -> None:
         logger.info("%s, cell %d: %s", self.me.name, self.cell, sentence)
 
-    def differed(self, session: bytes, other: str) -> None:
+    def differed(self, where: str, session: bytes, kept: str) -> None:
         self.differences += 1
-        words = "%s, cell %d: an engine is not deterministic, as session %s has another text in %s"
-        logger.error(words, self.me.name, self.cell, session.hex(), other)
+        words = "%s, cell %d: an engine is not deterministic, as session %s has another text in %s; %s"
+        logger.error(words, self.me.name, self.cell, session.hex(), where, kept)

@@ -3,26 +3,27 @@
 from draftcell.ports import Clock, Disk, Stored
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
-from draftcell.sessions.lines import followed_unnamed
+from draftcell.sessions.erasures import Erasures
 
 
 class Copies(dict[int, SessionLog]):
     """Owns the copies in one data folder, and the sweeps of its files."""
 
-    def __init__(self, disk: Disk, clock: Clock, retention_s: int) -> None:
-        super().__init__({cell: SessionLog(cell, disk, clock, log, retention_s) for cell, log in disk.load().items()})
+    def __init__(self, disk: Disk, clock: Clock, retention_s: int, erasures: Erasures) -> None:
+        logs = disk.load().items()
+        super().__init__({cell: SessionLog(cell, disk, clock, log, retention_s, erasures) for cell, log in logs})
+        self.erased = 0  # sessions, in the cells that this server led at the time
+        self._erasures = erasures
         self._disk = disk
         self._clock = clock
         self._retention_s = retention_s
         self._sweep_at = 0.0
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
-        for copy in self.values():
-            if copy.record is not None and not copy.table.lines:
-                followed_unnamed(copy.table, copy.record.epoch)
 
     def __missing__(self, cell: int) -> SessionLog:
-        return self.setdefault(cell, SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s))
+        self[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s, self._erasures)
+        return self[cell]
 
     def tick(self, now: float, retention_s: int) -> None:
         self._retention_s = retention_s

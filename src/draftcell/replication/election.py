@@ -112,6 +112,7 @@ class Election:
             stored.sure,
             all_heard_s=now - max(self._short_at, self._began_at),
             emptied=context.copy.discarded and not context.copy.whole,
+            date_s=context.clock.date(),
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and not poll.awaited
         return replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
@@ -127,7 +128,7 @@ class Election:
         verdict = decide(poll)
         self.awaited = poll.awaited if verdict and not isinstance(verdict, Claim) else []
         if isinstance(verdict, Claim):
-            self._claim(replace(verdict, marks=stored.marks, era=stored.reading.era))
+            self._claim(replace(verdict, era=stored.reading.era))
         else:
             self._wait_for(self._refusal or verdict, now)
 
@@ -143,7 +144,7 @@ class Election:
             self.claiming, self._refusal = False, self.waiting_for
 
         self._busy = self.claiming = True
-        self._context.stored.swap(claim.record, claim.marks, answered, refused)
+        self._context.stored.swap(claim.record, answered, refused)
 
     def _failed(self, reason: str) -> None:
         now = self._context.clock.time()

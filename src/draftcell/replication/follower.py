@@ -26,7 +26,6 @@ class Follower:
         self.member: Member | None = None  # the process that answered
         self.stand_in: Member | None = None  # a process that counts in place of any that the record names
         self.condition: Condition | None = None
-        self.moves_lines = False  # as it said on joining. The last release does not.
         self.stage = Stage.CALLING
         self.sync = 0
         self.call_at = now
@@ -66,10 +65,6 @@ class Follower:
     @property
     def fed(self) -> bool:
         return self.catch_up is not None and self.catch_up.gives
-
-    @property
-    def must_be_sent_moves(self) -> bool:
-        return self.stage == Stage.IN_STEP and not self.moves_lines
 
     @property
     def owes_since(self) -> float:

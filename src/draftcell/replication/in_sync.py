@@ -90,8 +90,6 @@ class InSyncSet:
         skips = len({member.name for member in (*bound, *kept)}) > 1
         if self._context.standbys > 1:
             reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
-        elif any(fit[member].must_be_sent_moves for member in kept):
-            skips, reserve = False, None  # the last release would take over after merging any disk, even a blank one
         else:
             reserve = self._reserve_in_step([member for member in fit if member not in kept], record.reserve)
             # A reserve is dropped first, so that it can still stand in if that swap fails.

@@ -9,18 +9,21 @@ got as far, the rest may be short, so their sessions expire too. They also do if
 have such a note: an ack needs two of them, so the cell has not been served since.
 """
 
-from draftcell.protocol.peer import Holdings, Lines, Member, Progress, Record
+from collections.abc import Callable
+
+from draftcell.protocol.peer import Holdings, Member, Record, Removal
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
 from draftcell.sessions import lines
 
 FOUNDING = 1  # the version of a new cell's record
+AHEAD_S = 2  # of a line's clock, that a removal reaches: a deposed primary's disk may hold the next second
 
 
 class Inheritance:
     """Owns which of the record's servers have been merged. Each of those has also refused all earlier epochs."""
 
-    def __init__(self, context: Context, record: Record) -> None:
+    def __init__(self, context: Context, record: Record, begin_line: Callable[[], object]) -> None:
         self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
         self.began_at = context.clock.time()
@@ -29,12 +32,14 @@ class Inheritance:
         self._listed = not record.quorum
         self._vouched = self._listed and not record.skips
         self._merged: set[str] = set()
-        self._mixed = False  # a server of the last release was among them
         copy = context.copy
         self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
-        self._dropped: dict[str, tuple[Progress, Lines]] = {}
-        if copy.removed:
-            self._dropped[context.me.name] = copy.removed, copy.table.lines
+        self._dropped: dict[str, Removal] = {context.me.name: copy.removed} if copy.removed else {}
+        self._begin_line = begin_line
+        # Only a process that has followed a line can know how far its clock has run.
+        self._new_line = not (self._listed and copy.in_step_epoch) or record.version == FOUNDING
+        if self._new_line:
+            begin_line()
 
     @property
     def awaited(self) -> list[str]:
@@ -43,16 +48,11 @@ class Inheritance:
 
     def merged(self, member: Member, theirs: Holdings) -> None:
         self._merged.add(member.name)
-        whole = theirs.whole
-        self._vouched |= self._listed and whole and member in self._record.backers
-        self._mixed |= theirs.lines is None
-        if theirs.lines is None and whole and not self.complete:
-            lines.followed_unnamed(self._context.copy.table, self._record.epoch - 1)
+        self._vouched |= self._listed and theirs.whole and member in self._record.backers
         if theirs.removed:
-            self._dropped.setdefault(member.name, (theirs.removed, theirs.lines or {}))
-        elif whole:  # the last release does not say how far it got, so it may be the furthest
-            progress = (self._record.epoch if theirs.lines is None else theirs.in_step_epoch), theirs.in_step_seq
-            self._furthest = max(self._furthest, progress)
+            self._dropped.setdefault(member.name, theirs.removed)
+        elif theirs.whole:
+            self._furthest = max(self._furthest, theirs.progress)
 
     def needs_census(self, now: float) -> bool:
         """A takeover first has the time that it usually takes, so that it seldom troubles the other candidates."""
@@ -66,18 +66,18 @@ class Inheritance:
             self.complete, copy.whole, self.written = True, True, copy.written
             if census_at >= self.began_at:
                 self._context.log("merged the copy of every server that may hold the cell")
-                self._expire_if_removed()
-            if census_at >= self.began_at or self._record.version == FOUNDING:
-                lines.begin(copy.table, self._record.epoch, self._context.me.start, self._mixed)
+                if self._expire_if_removed() or not (self._new_line or self._vouched):
+                    self._begin_line()
         return self.complete
 
-    def _expire_if_removed(self) -> None:
-        """A dropped copy that lacks one of our lines says nothing of what that line served."""
+    def _expire_if_removed(self) -> bool:
+        """A dropped copy says nothing if sessions were served in a line that it did not know."""
         table = self._context.copy.table
-        notes = {name: note for name, (note, known) in self._dropped.items() if table.lines.keys() <= known.keys()}
+        served = set(map(lines.line_of, table.stamps())) - ({table.line} if self._new_line else set())
+        notes = {name: note.progress for name, note in self._dropped.items() if served.issubset(note.lines)}
         short = not self._vouched and any(note > self._furthest for note in notes.values())
         last = {name for name, (epoch, _) in notes.items() if epoch == self._furthest[0]}
-        if short or (last and len(set(self._record.holders) - last) < 2):
+        if removed := short or (bool(last) and len(set(self._record.holders) - last) < 2):
             self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
-            table.clock += lines.AHEAD_S
-            table.expire(table.clock)
+            table.meet({line: (clock + AHEAD_S, clock + AHEAD_S) for line, (clock, _) in table.lines.items()})
+        return removed

@@ -1,37 +1,32 @@
-"""The entries of a cell's log. They are merged in order, and the last one gives the copy's standing."""
+"""The entries of a cell's log. Each is a frame on the disk, so damage to one costs no other.
+
+A write has the copy's standing, then any blocks of text that the log lacks, and then a piece for each session that
+has changed. A session's first piece in a log is whole, and names its blocks by their digests. Each later one carries
+the session's rank and stamp and the hash of the text before it, so one that follows a lost piece cannot be joined on.
+"""
 
 import msgspec
 from msgspec import Struct
 
-from draftcell.protocol.peer import Lines, Piece, Progress, Record
-from draftcell.sessions.archive import Sums, Totals
-from draftcell.sessions.moves import Moves
-from draftcell.sessions.table import Erasures
+from draftcell.protocol.peer import Lines, Piece, Progress, Record, Removal
 
 
-class Checkpoint(Struct, array_like=True, gc=False):
-    """What a compaction changed besides the log."""
+class Standing(Struct, omit_defaults=True, gc=False):
+    """All of a copy but its sessions. The last in the log counts. Fields go by name, so more can be added."""
 
-    gone: list[bytes]  # sessions whose earlier entries no longer count, as they were archived or erased
-    totals: Totals  # those that changed; all of them at the start of a log
-    erasures: Erasures
-    rewriting: bool  # older logs are still needed
-    text_sums: Sums = {}  # for those of the totals that have one
-    moves: Moves = {}  # like `totals`; 0 for a second whose rows have been written again
-
-
-class Entry(Struct, array_like=True, omit_defaults=True, gc=False):
     record: Record | None
     whole: bool
     clock: int
-    mark: int
-    pieces: list[Piece]  # a session's first one in a log is whole, and names its prefix by digests
-    texts: dict[str, str] = {}  # by digest: those that this log does not hold yet
-    checkpoint: Checkpoint | None = None
-    in_step_epoch: int = 0
-    lines: Lines | None = None  # with a checkpoint, and when they have changed
-    in_step_seq: int = 0
-    removed: Progress | None = None
+    progress: Progress
+    removed: Removal | None = None
+    lines: Lines = {}  # those that have changed; all of them at a compaction
+    gone: list[bytes] = []  # sessions whose earlier pieces no longer count, as they were archived or erased
+    rewriting: bool | None = None  # at a compaction: whether older logs are still needed
 
 
-entries = msgspec.msgpack.Decoder(Entry)
+_standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(Piece | str)
+_MAP_STARTS = (*(bytes([first]) for first in range(0x80, 0x90)), b"\xde")  # in MessagePack
+
+
+def decode(entry: bytes) -> Standing | Piece | str:
+    return _standings.decode(entry) if entry.startswith(_MAP_STARTS) else _others.decode(entry)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
-from draftcell.replication.marks import Marks
 from draftcell.replication.timing import AUDIT_S, HEARTBEAT_S
 
 
@@ -23,7 +22,6 @@ class Membership:
         self, context: Context, claim: Claim, changed: Callable[[], object], deposed: Callable[[str], object]
     ) -> None:
         record = self.record = claim.record
-        marks = self.marks = claim.marks  # as last seen in the store
         self.trouble = ""  # why the record store cannot be used
         self.read_back = False  # the store held the claim after this server had stopped following its last primary
         self.possible = [record]  # and any swaps that may yet land
@@ -35,8 +33,6 @@ class Membership:
         self._seen = context.stored.reading
         self._claimed_in = claim.era
         self._damaged_at: float | None = None  # when the stored record was found to be missing or old
-        self._wanted_marks = marks
-        self._marked: tuple[object, object] = None, None  # the table's erasures and lines, when those were worked out
         self._stale = True  # the stored value is unknown, and must be read before the next swap
         self._busy = False
         self._retry_at = 0.0
@@ -73,17 +69,14 @@ class Membership:
         """Work towards `wanted`, and write it `again` if it stands. None means that nothing may change."""
         if self._busy or now < self._retry_at:
             return
-        table = self._context.copy.table
-        if (table.erasures, table.lines) != self._marked:
-            self._marked, self._wanted_marks = (table.erasures, table.lines), self._wanted_marks.updated(table)
         if self._stale or now >= self._audit_at or self._seen != self._stored.reading:
             self._busy = True
             self._asked_at, self._audit_at = now, now + AUDIT_S
             self._stored.read(self._read, self._failed)
         elif wanted:
-            settled = (self.possible, self._stored.record, self.marks) == ([wanted], wanted, self._wanted_marks)
+            settled = (self.possible, self._stored.record) == ([wanted], wanted)
             if again or not (settled and self._stored.sure):
-                self._swap(self._numbered(wanted), self._wanted_marks)
+                self._swap(self._numbered(wanted))
 
     def _numbered(self, wanted: Record) -> Record:
         """Later than any other swap that may yet land, as one can even after this if the store is rolled back."""
@@ -91,20 +84,20 @@ class Membership:
         again = last != self.record and last == replace(wanted, version=last.version)
         return last if again else replace(wanted, version=last.version + 1)
 
-    def _swap(self, record: Record, marks: Marks) -> None:
+    def _swap(self, record: Record) -> None:
         def answered(landed: bool) -> None:
             self._busy, self._stale, self.trouble = False, not landed, ""
             if landed:
                 self.retired += self.possible
                 self.record, self.possible = record, [record]
-                self.marks, self._damaged_at = marks, None
+                self._damaged_at = None
                 self._seen, self._stale = self._stored.reading, self._stored.record != record
                 self._changed()
 
         self._busy = True
         if record not in self.possible:
             self.possible.append(record)
-        self._stored.swap(record, marks, answered, self._failed)
+        self._stored.swap(record, answered, self._failed)
 
     def _read(self) -> None:
         record, self._seen = self._stored.record, self._stored.reading
@@ -125,7 +118,6 @@ class Membership:
         elif self._damaged_at is None:
             self._damaged_at = self._context.clock.time()
             self._context.log("the cell record is missing or old, and will be written once every standby confirms")
-        self.marks = self._stored.marks
 
     def _failed(self, reason: str) -> None:
         if not self.trouble:

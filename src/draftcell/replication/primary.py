@@ -7,8 +7,10 @@ from typing import NamedTuple, Protocol
 
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
-from draftcell.protocol.peer import Member, Piece
+from draftcell.protocol.peer import Member, Piece, Rank
 from draftcell.replication import quorum
+from draftcell.replication.ageing import Ageing
+from draftcell.replication.catch_up import Adopted
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim, lacking
 from draftcell.replication.context import Context
@@ -18,8 +20,6 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions import lines
-from draftcell.sessions.archive import span_s
-from draftcell.sessions.table import Erasures
 
 MOST_HELD_HEARTBEATS = 100
 
@@ -36,24 +36,21 @@ class Occupant(Protocol):
 
     open: bool  # it answers phones
 
-    def adopted(self, pieces: list[Piece], now: float) -> None:
-        """These came from another server's copy, and may have lengthened sessions that are being served."""
+    def adopted(self, adopted: Adopted, now: float) -> None:
+        """These came from another server's copy, and may have changed sessions that are being served."""
 
     def flush(self) -> None:
         """Write whatever is waiting."""
 
     def touch_seated(self, mark: int) -> None:
-        """The mark is about to rise, so touch every session that must stay."""
-
-    def erasing(self, erasures: Erasures, now: float) -> None:
-        """These are about to apply, so stop serving their sessions, and write whatever is waiting."""
+        """The mark is about to rise to that stamp, so touch every session that must stay."""
 
 
 Serve = Callable[["Primary"], Occupant]
 
 
 class Primary:
-    """Owns the writes that are not yet released, and the cell's clock."""
+    """Owns the writes that are not yet released, and the ranks of its term."""
 
     def __init__(self, context: Context, claim: Claim, serve: Serve, deposed: Callable[[str], object]) -> None:
         now, record = context.clock.time(), claim.record
@@ -65,15 +62,17 @@ class Primary:
         self.census = Census(context, claim)
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
-        self._streams = Streams(context, self)
-        self._inheritance = Inheritance(context, record)
+        self.ageing = Ageing(context, self)
+        self.released = 0  # the last write that was
         self._context = context
+        self._streams = Streams(context, self)
+        self._inheritance = Inheritance(context, record, self.begin_line)
         self._deposed = deposed
         self._copy = copy = context.copy
         self._began_at = self._ticked_at = now
-        self._second_at = now  # when the cell's clock last moved
+        self._rank: Rank = record.term, 0  # the last that it gave
         self._wrote_at = self._reviewed_at = -inf
-        self._released = self._second_seq = self._relisted_seq = 0
+        self._relisted_seq = 0
         self._held: deque[Held] = deque()
         self._listed = dict.fromkeys(record.standbys, now)  # each with when it was listed
         self._skipped: list[str] = []
@@ -83,8 +82,9 @@ class Primary:
             self.in_sync.followers[name].lost_at = self.in_sync.followers[name].absent_at = now
         copy.record = record
         copy.on_synced = self.release
-        claim.marks.apply(copy)
-        self._occupant = serve(self)
+        self.occupant = serve(self)
+        for theirs in claim.lines:  # or two stale copies could meet, and count as fresh, before a third expires both
+            self.ageing.meet(theirs)
 
     def close(self) -> None:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
@@ -95,6 +95,24 @@ class Primary:
     @property
     def retention_s(self) -> int:
         return self._copy.retention_s
+
+    @property
+    def seq(self) -> int:
+        """Of the last write."""
+        return self._streams.seq
+
+    def next_rank(self, above: Rank = (0, 0)) -> Rank:
+        """For a session whose phone's request is taken now. Only under wrong dates is `above` past this term."""
+        term, order = max(self._rank, above)
+        self._rank = term, order + 1
+        return self._rank
+
+    def begin_line(self) -> None:
+        """A catch-up that is under way has paged by the last line, so it starts again."""
+        context = self._context
+        line = lines.draw(context.me.start, context.cell, self.epoch, self.table.clock)
+        self.table.follow(lines.stamp_of(line, 0))
+        self._streams.restart_catch_ups(context.clock.time())
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
@@ -134,24 +152,18 @@ class Primary:
         if release is not None or len(self._held) < MOST_HELD_HEARTBEATS:
             self._held.append(Held(self._streams.seq, now, written, release))
 
-    def erase(self, erasures: Erasures) -> int:
-        """Apply and write those that are new. Returns how many sessions went."""
-        if not (new := self.table.new_erasures(erasures)):
-            return 0
-        self._occupant.erasing(new, self._context.clock.time())
-        gone, self._streams.erasures = self._copy.erase(new), new
-        self.write([])
-        return len(gone)
-
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         if elapsed_s > ANSWER_S:  # a pause or a jump of the clock, which counts for nothing
-            self._second_at = now
+            self.ageing.skip(now, elapsed_s)
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not self.calm(now):
             self._review(now)
-        self._keep_time(now, elapsed_s)
+        if self.serving(now) and self.occupant.open:
+            self.ageing.served(now)
+        else:
+            self.ageing.skip(now, elapsed_s)
         if now - self._wrote_at >= HEARTBEAT_S:
             self.write([])
         if reviewing:
@@ -209,13 +221,11 @@ class Primary:
             return
         if isinstance(message, peer.Decline) and self._outdone(sender, message.known):
             return
-        if isinstance(message, peer.Holdings) and message.removed and message.removed[0] == self.epoch:
-            self._missed_removal(sender, message.removed[1])
-            return
-        clock = self.table.clock
-        self._streams.receive(sender, message, now := self._context.clock.time())
-        if self.table.clock > clock:
-            self._second_at = now
+        note = message.removed if isinstance(message, peer.Holdings) else None
+        if note is not None and note.progress[0] == self.epoch and self.table.line in note.lines:
+            self._missed_removal(sender, note.progress[1])
+        else:
+            self._streams.receive(sender, message, self._context.clock.time())
 
     def _missed_removal(self, sender: Member, seq: int) -> None:
         """That server had this epoch's writes up to `seq`, and has dropped them with the cell.
@@ -223,34 +233,30 @@ class Primary:
         No epoch goes on after that, so a census can trust the note. If nothing later was shown, this copy goes too.
         """
         self._deposed(f"the cell was out of the fleet file for so long that {sender.name} dropped its copy")
-        if seq >= self._released:
+        if seq >= self.released:
             self._copy.discard(removed=True)
 
     # From the streams.
 
-    def adopted(self, pieces: list[Piece]) -> None:
-        self._occupant.flush()  # they may follow tokens that are not yet written, and a log must have no gap
-        self.write(pieces)
-        self._occupant.adopted(pieces, self._context.clock.time())
+    def defend(self, pieces: list[Piece]) -> None:
+        """Call before another copy's pieces are merged.
 
-    def carry(self, theirs: peer.Holdings, serving: lines.Copy | None, forgot: bool) -> None:
-        """The new clock and lines, and the erasures that move, go in one write. A standby then moves its sessions.
-
-        One of the last release gets their new seconds in that write too, or a takeover by it would expire them.
+        A rank past this term comes from an epoch that was forgotten, under a wrong date. Nothing orders that history
+        against this one, so a session that was taken since the last recovery keeps its text, and is ranked above.
         """
-        self._occupant.flush()
-        table = self.table
-        clock, erasures, was = table.clock, table.erasures, table.lines
-        pieces = lines.carry(table, theirs, self._copy.erase, serving, forgot)
-        self._streams.erasures = {name: before for name, before in table.erasures.items() if before != erasures[name]}
-        self._streams.moved_since = min((since for _, since in table.lines.items() - was.items()), default=None)
-        self.write(pieces)
-        self._context.log(f"met a copy that ran on: the clock moves {table.clock - clock} s")
+        record = self.membership.record
+        for piece in (piece for piece in pieces if piece.rank[0] > record.term):
+            session = self.table.hold(piece.session)
+            if session and session.rank[0] > record.dated and lines.line_of(session.touched) == self.table.line:
+                session.rank = self.next_rank(piece.rank)
+
+    def adopted(self, adopted: Adopted) -> None:
+        self.write(adopted.pieces)
+        self.occupant.adopted(adopted, self._context.clock.time())
 
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings)
         self.census.merged(member)
-        self._expire(holdings.mark)
         self.write([])
 
     def filled(self) -> None:
@@ -265,7 +271,7 @@ class Primary:
             membership.retired = []
         confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
-            self._released, self.fresh_at, _, release = held.popleft()
+            self.released, self.fresh_at, _, release = held.popleft()
             if release is not None:
                 release()
 
@@ -276,10 +282,8 @@ class Primary:
         membership, in_sync = self.membership, self.in_sync
         self._unadmitted_at = quorum.admit_stand_ins(in_sync.followers, membership.binding, self.census.taken_at)
         self.release()
-        wanted = in_sync.choose(membership.record, membership.bound, self._released)
+        wanted = in_sync.choose(membership.record, membership.bound, self.released)
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
-        if wanted is not None and any(map(self._streams.lacks_move, wanted.standbys)):
-            may_swap = False  # as it took over, it would set its clock by the record's erasures
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
         membership.steer(now, wanted if may_swap else None, again=doubted)
@@ -309,22 +313,3 @@ class Primary:
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         if before != self._listed:
             self._context.log(f"the standbys in step are {', '.join(m.name for m in self._listed)}{dropped}")
-
-    def _keep_time(self, now: float, elapsed_s: float) -> None:
-        """The cell's clock runs one second ahead of what is saved at most, so a deposed primary expires nothing."""
-        table, retention_s = self.table, self._copy.retention_s
-        served = self.serving(now) and self._occupant.open
-        if not served:
-            self._second_at = min(self._second_at + elapsed_s, now)
-        due = now >= self._second_at + 1 and served and self._released >= self._second_seq
-        if due and now >= (due_at := self._second_at + lines.second_s(table)):
-            self._second_at = max(due_at, now - HEARTBEAT_S)
-            self._second_seq = self._streams.seq + 1
-            table.clock += 1
-            expired = table.clock - retention_s
-            self._expire(expired - expired % span_s(retention_s))
-
-    def _expire(self, mark: int) -> None:
-        if mark > self.table.mark:
-            self._occupant.touch_seated(mark)
-            self.table.expire(mark)

@@ -15,7 +15,6 @@ from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
 from draftcell.replication.timing import ABSENT_S, ANSWER_S
-from draftcell.sessions import lines
 
 
 class Replica:
@@ -44,11 +43,7 @@ class Replica:
             return False
         if record is None:
             return self.election is not None and self.election.spare_since is not None
-        context = self.context
-        # A primary of the last release sends a draining reserve nothing more, but names it until another answers.
-        if context.stored.by_last_release and record == context.stored.record and record.reserve == context.me:
-            return not role.lost and context.condition().draining
-        return context.me.name not in record.holders
+        return self.context.me.name not in record.holders
 
     @property
     def awaited(self) -> list[str]:
@@ -117,16 +112,11 @@ class Replica:
             self._end()
 
     def _drop_if_expired(self, theirs: Witness) -> None:
-        """By the cell's clock, since any copy may be the last while the cell is stopped.
-
-        That clock says nothing of the age of a copy which has yet to carry its lines, so that one waits the retention.
-        """
+        """By the cell's marks, since any copy may be the last while the cell is stopped."""
         role, election, copy, now = self.role, self.election, self.context.copy, self.context.clock.time()
         if not (isinstance(role, Standby) and election is not None and election.unneeded(now) and len(copy.table)):
             return
-        comparable = not lines.behind(copy.table, lines.Summary(theirs.lines, theirs.clock, {}))
-        waited = now - (election.spare_since or now) > copy.retention_s
-        if copy.table.expired_by(theirs.clock, copy.retention_s) and (comparable or waited):
+        if copy.outlived(theirs, now - (election.spare_since or now)):
             role.discard()
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
@@ -154,7 +144,7 @@ class Replica:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
-        holdings = (bool(len(copy.table)), copy.table.clock, copy.table.lines, context.former(), context.added_with())
+        holdings = (copy.table.clock, copy.table.lines, context.former(), context.added_with())
         return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim) -> None:

@@ -7,7 +7,7 @@ done in small compactions, one at a time, so that no ack waits long behind one.
 
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from msgspec import DecodeError
@@ -15,20 +15,18 @@ from msgspec.structs import replace
 
 from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.peer import Lines, Piece, Progress, Record, encode
-from draftcell.replication.log_format import Checkpoint, Entry, entries
+from draftcell.protocol.peer import Head, Lines, Piece, Progress, Record, Removal, Version, Witness, encode
+from draftcell.replication.log_format import Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
-from draftcell.sessions import texts
-from draftcell.sessions.archive import EVERYTHING, Sums, Totals, Version
-from draftcell.sessions.moves import Moves
-from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.table import TOKEN_BYTES, Erasures, Session, Table
+from draftcell.sessions import lines, texts
+from draftcell.sessions.erasures import Erasures, owners
+from draftcell.sessions.session import TOKEN_BYTES, Session, version_of
+from draftcell.sessions.table import Table
 
 logger = logging.getLogger("draftcell")
 
 COMPACT_EVERY_ENTRIES = 250
 COMPACT_AT_BYTES = 500_000  # and about as much is moved by one compaction
-MOVED_A_COMPACTION = 400  # sessions, whose rows are written again under their new seconds
 SHORTEST_LOG_BYTES = 1_000_000
 LOG_GROWTH = 3  # a log is replaced at this many times the size of the sessions that it began with
 AT_REST_S = SEAT_KEPT_S + LIVE_S  # for an unfinished session
@@ -38,13 +36,15 @@ SESSION_OVERHEAD_BYTES = 100
 class SessionLog:
     """Owns one cell's table on this server, and keeps the disk in step with it."""
 
-    def __init__(self, cell: int, disk: Disk, clock: Clock, stored: Stored, retention_s: int) -> None:
-        self.table = Table(disk.archive(cell))
+    def __init__(
+        self, cell: int, disk: Disk, clock: Clock, stored: Stored, retention_s: int, erasures: Erasures | None = None
+    ) -> None:
+        self.table = Table(disk.archive(cell), erasures)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self.in_step_epoch = 0  # the last in which it held all that its primary did
         self.in_step_seq = 0  # and up to which write. It is saved only along with other changes.
-        self.removed: Progress | None = None  # how far it had got when it was dropped with its cell, until it is whole
+        self.removed: Removal | None = None  # if it was dropped with its cell, until it is whole again
         self.discarded = False  # by this process, which a record may still list
         self.retention_s = retention_s
         self.written = 0
@@ -54,28 +54,28 @@ class SessionLog:
         self._disk = disk
         self._clock = clock
         self._unsynced_since: deque[float] = deque()
-        self._logged: dict[bytes, None] = {}  # sessions that the logs hold from their heads on
+        self._logged: dict[bytes, Head] = {}  # sessions that the logs hold, from these heads on
         self._to_rewrite: dict[bytes, None] | None = None  # of those: the ones that an older log is still needed for
         self._logged_texts: set[str] = set()
-        self._erased: list[bytes] | None = None  # by erasures that are yet to be written
         self._purge = False  # the log holds text that has to go
         self._scrub = False  # the older logs do
         self._scrub_write = 0  # the last that deleted such logs
-        self._rows_kept = False  # the archive has expired rows, which stay until a move's rows are written again
         self._compactions = 0  # under way
-        self._entries_since = self._bytes_since = self._rewritten_bytes = 0
+        self._writes_since = self._bytes_since = self._rewritten_bytes = 0
         self._log_bytes = sum(map(len, stored.entries))
-        self._replay(stored.entries)
-        self._standing, self._purged_mark = self._standing_now(), self.table.mark
-        self._logged_moves = self.table.archive.moves
-        if not stored.intact:
-            self.whole = False
+        intact = self._replay(stored)
+        self._standing, self._purged_marks = self._standing_now(), self.table.marks
+        if not intact:  # it is an old disk, and the next log leaves the damage behind
+            self.whole, self._purge = False, True
+        if erasures and stored.entries:  # the last process may have ended before it had purged them all
+            self.erase(owners(erasures.packed()))
+        elif not intact:
             self.save([])
 
     @property
     def purging(self) -> bool:
         """Text that has been dropped from the table may still be in a log, or in the archive."""
-        return self._purge or self._scrub or self._rows_kept or self.synced < self._scrub_write
+        return self._purge or self._scrub or self.synced < self._scrub_write
 
     @property
     def progress(self) -> Progress:
@@ -87,134 +87,137 @@ class SessionLog:
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
-        if self.table.mark > self._purged_mark:
-            self._purge, self._purged_mark = True, self.table.mark
-        if self._erased is not None or self.table.moved or (not self._compactions and self._compaction_due()):
+        if self.table.marks is not self._purged_marks:
+            self._purge, self._purged_marks = True, self.table.marks
+        if not self._compactions and self._compaction_due():
             self._compact(pieces)
         elif pieces or self._standing_now() != self._standing:
-            entry = self._encode(pieces, None)
-            self._entries_since += 1
-            self._bytes_since += len(entry)
+            written = self._encode(pieces)
+            self._writes_since += 1
+            self._bytes_since += sum(map(len, written))
             self._begin_write()
-            self._disk.append(self._cell, entry, self._finish_write)
+            self._disk.append(self._cell, written, self._finish_write)
         return self.written
 
-    def erase(self, erasures: Erasures) -> list[Session]:
-        """Take erasures, to be written with the next save. Returns the sessions that they removed."""
-        before = self.table.erasures
-        gone = self.table.erase(erasures)
-        if self.table.erasures != before:
-            self._erased, self._purge = [*(self._erased or []), *(session.id for session in gone)], True
+    def erase(self, names: Collection[bytes]) -> list[Session]:
+        """An erasure of these owners has become known. Returns the sessions that go."""
+        gone, self._purge = self.table.erase(names), True
+        self._compact([], erased=gone)
         return gone
+
+    def outlived(self, theirs: Witness, unneeded_s: float) -> bool:
+        """Whether a cell that is served without this copy has expired all of it.
+
+        That cell would close a line which it has never met. It cannot confirm that, so the copy waits the retention.
+        """
+        closed = lines.closing(self.table.lines, theirs.clock, self.retention_s)
+        return self.table.expired_by(theirs.lines | (closed if unneeded_s > self.retention_s else {}))
 
     def discard(self, removed: bool = False) -> None:
         """Drop the sessions of a cell that has long been held by others, or `removed`. The epoch stays."""
-        self.removed = self.removed or (self.progress if removed else None)
+        self.removed = self.removed or (Removal(self.progress, tuple(self.table.lines)) if removed else None)
         self.table.clear()
         self.table.archive.clearings += 1
         self.whole, self.in_step_epoch, self.in_step_seq = False, 0, 0
         self.discarded, self._purge, self._to_rewrite = True, True, None
         self._compact([], clear=True)
 
-    def remnant(self) -> bytes:
-        """One entry with all that memory holds, to begin again from when the files are damaged. It is not whole."""
-        table = self.table
+    def remnant(self) -> list[bytes]:
+        """Entries with all that memory holds, to begin again from when the files are damaged. They are not whole."""
+        table, pieces = self.table, []
         blocks: dict[str, str] = {}
-        pieces = []
         for session in table.in_memory():
             head, used = texts.split(session.head)
             pieces.append(replace(session.piece(0), head=head))
             blocks |= used
-        checkpoint = Checkpoint([], {}, table.erasures, False)
-        standing = self.record, False, table.clock, table.mark
-        later = self.in_step_epoch, table.lines, self.in_step_seq, self.removed
-        return encode(Entry(*standing, pieces, blocks, checkpoint, *later))
+        standing = Standing(self.record, False, table.clock, self.progress, self.removed, table.lines)
+        return [encode(entry) for entry in (standing, *blocks.values(), *pieces)]
 
     def stall(self) -> None:
-        """The disk is known to take no writes, so nothing is confirmed, and nobody need wait to find that out."""
-        self.written += 1
-        self._unsynced_since.appendleft(self._clock.time() - AUDIT_S)
+        """The disk is known to take no writes, so nobody need wait to find that out. That ends when one is done."""
+        self._compact([])
+        self._unsynced_since[0] -= AUDIT_S
 
     def stalled_s(self, now: float) -> float:
         """How long the oldest write has been waiting for the disk."""
         return now - self._unsynced_since[0] if self._unsynced_since else 0.0
 
-    def _replay(self, stored: list[bytes]) -> None:
-        table, mark = self.table, 0
-        known_texts: dict[str, str] = {}
-        totals: Totals = {}
-        text_sums: Sums = {}
-        moves: Moves = {}
-        erasures: Erasures = {}
+    def _replay(self, stored: Stored) -> bool:
+        """False if anything is lost."""
+        table = self.table
+        blocks: dict[str, str] = {}
+        archived: dict[bytes, Session] = {}  # or erased
         unreadable = 0  # their errors can quote a rider's text, so they are only counted
-        for body in stored:
+        for body in stored.entries:
             try:
-                entry = entries.decode(body)
-            except (DecodeError, UnicodeError):
+                match entry := decode(body):
+                    case Piece():
+                        if entry.head is not None:
+                            entry.head = texts.joined(entry.head, blocks.__getitem__)
+                            table.sessions.pop(entry.session, None)
+                        table.merge(entry)
+                    case Standing():
+                        self._take_standing(entry)
+                        archived |= {name: table.sessions.pop(name) for name in entry.gone if name in table.sessions}
+                    case str():
+                        blocks[texts.digest(entry)] = entry
+            except (DecodeError, LookupError, ValueError):
                 unreadable += 1
-                continue
-            self.record, self.whole, table.clock, mark = entry.record, entry.whole, entry.clock, entry.mark
-            self.in_step_epoch, table.lines = entry.in_step_epoch, entry.lines or table.lines
-            self.in_step_seq, self.removed = entry.in_step_seq, entry.removed
-            known_texts |= entry.texts
-            if (checkpoint := entry.checkpoint) is not None:
-                totals |= checkpoint.totals
-                for second in checkpoint.totals:
-                    text_sums.pop(second, None)
-                text_sums |= checkpoint.text_sums
-                moves |= checkpoint.moves
-                erasures, self._purge = checkpoint.erasures, checkpoint.rewriting
-                for session_id in checkpoint.gone:
-                    table.sessions.pop(session_id, None)
-            for piece in entry.pieces:
-                piece.overrules = True  # the log is in the order in which the table changed
-                try:
-                    if piece.head is not None:
-                        piece.head = texts.joined(piece.head, known_texts.__getitem__)
-                    table.merge(piece)
-                except (LookupError, ValueError):
-                    unreadable += 1
         if unreadable:
-            self.whole = False
-            logger.error("cell %d: its copy is not whole, as %d log items cannot be read", self._cell, unreadable)
-        table.archive.restore(totals, text_sums)
-        table.erasures, table.archive.moves = erasures, {old: new for old, new in moves.items() if new}
-        table.expire(mark)
-        if table.archive.recount(mark):
-            self.whole = False
-            logger.error("cell %d: this disk's index and log disagree, so its copy is not whole", self._cell)
-        self._logged = dict.fromkeys(table.sessions)
-        if reader := table.archive.reader:
-            for session in table.sessions.values():
-                if (older := reader.find(session.id)) is not None:
-                    session.archived = older.touched, len(older.tokens) // TOKEN_BYTES, hash_of(older.tokens)
+            logger.error("cell %d: its copy is not whole, as %d log entries cannot be read", self._cell, unreadable)
+        table.archive.load()
+        if not (intact := stored.intact and not unreadable):
+            for name, session in archived.items():  # the log may still have what the archive has lost
+                if table.get(name) is None:
+                    table.merge(session.piece(0))
+        self._logged = {name: session.head for name, session in table.sessions.items()}
+        for session in table.sessions.values():
+            if (other := table.archive.find(session.id)) is not None:
+                session.archived = version_of(other)
+                if not intact:
+                    table.merge(other)
+        table.meet(lines.reaching(table.stamps()))  # in case the entry that raised a clock was lost
+        return intact
 
-    def _standing_now(self) -> tuple[Record | None, bool, int, int, int, Lines]:
-        return self.record, self.whole, self.table.clock, self.table.mark, self.in_step_epoch, self.table.lines
+    def _take_standing(self, entry: Standing) -> None:
+        self.record, self.whole, self.removed, self.table.clock = entry.record, entry.whole, entry.removed, entry.clock
+        self.in_step_epoch, self.in_step_seq = entry.progress
+        if entry.lines:
+            self.table.meet(entry.lines)
+        if entry.rewriting is not None:
+            self._purge = entry.rewriting
 
-    def _encode(self, pieces: list[Piece], checkpoint: Checkpoint | None) -> bytes:
+    def _standing_now(self) -> tuple[Record | None, bool, int, int, Lines]:
+        return self.record, self.whole, self.table.clock, self.in_step_epoch, self.table.lines
+
+    def _encode(
+        self, pieces: list[Piece], gone: list[bytes] | None = None, rewriting: bool | None = None
+    ) -> list[bytes]:
+        """A compaction gives the last two. A standing that has news is written twice, so that no one fault loses it."""
         logged = self._logged
         new_texts: dict[str, str] = {}
         kept = [
-            each
+            encode(each)
             for piece in pieces
             if (each := piece if not piece.head and piece.session in logged else self._for_log(piece, new_texts))
         ]
-        lines = self.table.lines if checkpoint or self.table.lines is not self._standing[-1] else None
-        self._standing = self._standing_now()
-        later = self.in_step_epoch, lines, self.in_step_seq, self.removed
-        entry = encode(Entry(*self._standing[:4], kept, new_texts, checkpoint, *later))
-        self._log_bytes += len(entry)
-        return entry
+        before, now, known = self._standing, self._standing_now(), self.table.lines
+        news = known if gone is not None else {} if known is before[-1] else lines.news(before[-1], known)
+        standing = encode(Standing(*now[:3], self.progress, self.removed, news, gone or [], rewriting))
+        written = [standing, *map(encode, new_texts.values()), *kept, *[standing] * (gone is not None or now != before)]
+        self._standing = now
+        self._log_bytes += sum(map(len, written))
+        return written
 
     def _for_log(self, piece: Piece, new_texts: dict[str, str]) -> Piece | None:
         """A request is logged once, with the first change to its session that the archive lacks."""
-        if piece.session in self._logged:
-            return replace(piece, head=None)
-        session = self.table.hold(piece.session)
-        if session is None or session.archived == session.version:
+        if (session := self.table.hold(piece.session)) is None:
             return None
-        self._logged[session.id] = None
+        if self._logged.get(session.id) is session.head:  # one that expired and came again has another
+            return replace(piece, head=None)
+        if session.archived == session.version:
+            return None
+        self._logged[session.id] = session.head
         whole = session.piece(0)
         whole.head, blocks = texts.split(session.head)
         new_texts |= {name: text for name, text in blocks.items() if name not in self._logged_texts}
@@ -222,25 +225,20 @@ class SessionLog:
         return whole
 
     def _compaction_due(self) -> bool:
-        grown = self._entries_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
-        return self._purge or grown or bool(self.table.archive.moves)
+        grown = self._writes_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
+        return self._purge or grown
 
-    def _compact(self, pieces: list[Piece], clear: bool = False) -> None:
+    def _compact(self, pieces: list[Piece], erased: Iterable[Session] = (), clear: bool = False) -> None:
         table = self.table
-        room_bytes, self._entries_since, self._bytes_since = COMPACT_AT_BYTES + self._bytes_since, 0, 0
+        room_bytes, self._writes_since, self._bytes_since = COMPACT_AT_BYTES + self._bytes_since, 0, 0
         long = self._log_bytes > max(SHORTEST_LOG_BYTES, LOG_GROWTH * self._rewritten_bytes)
         if rotate := (long or self._purge) and self._to_rewrite is None:
-            self._logged = {session_id: None for session_id in self._logged if session_id in table.sessions}
-            self._to_rewrite, self._logged_texts = dict(self._logged), set()
+            self._logged = {name: head for name, head in self._logged.items() if name in table.sessions}
+            self._to_rewrite, self._logged_texts = dict.fromkeys(self._logged), set()
             self._scrub, self._purge = self._purge, False
             self._log_bytes = self._rewritten_bytes = 0
-        moved = list(table.sessions.values()) if table.moved else []
-        if not self._compactions:  # or the disk might not show all of a second's rows yet
-            moved += (lifted := table.lift_moved(MOVED_A_COMPACTION))
-            room_bytes += sum(map(_size_bytes, lifted))
-        pieces, table.moved = [*pieces, *(session.piece(len(session.tokens)) for session in moved)], False
         resting, room_bytes = self._archive_resting(room_bytes)
-        gone, self._erased = [*(self._erased or []), *(session.id for session in resting)], None
+        gone = [session.id for session in (*erased, *resting)]
         for session_id in gone:
             self._logged.pop(session_id, None)
         rewritten = self._rewrite(min(room_bytes, COMPACT_AT_BYTES))
@@ -249,32 +247,19 @@ class SessionLog:
         if trim:
             self._to_rewrite, self._scrub = None, False
         rewriting = self._purge or self._to_rewrite is not None
-        change, totals = table.archive.take_change(EVERYTHING if clear else table.mark, self.retention_s)
-        totals, sums = table.archive.totals | totals if rotate else totals, table.archive.text_sums
-        sums = {second: sums[second] for second in totals if second in sums}
-        checkpoint = Checkpoint(gone, totals, table.erasures, rewriting, sums, self._moves_to_log(rotate))
-        compaction = Compaction(change, rotate, self._encode([*rewritten, *pieces], checkpoint), trim, scrub)
+        compaction = Compaction(table.archive.take_change(self.retention_s, clear), rotate, trim)
+        logged = self._encode([*rewritten, *pieces], gone, rewriting)
         self._compactions += 1
         self._begin_write()
         if scrub:
             self._scrub_write = self.written
-        self._purge |= self._rows_kept and change.mark >= table.mark  # they go now, and must be overwritten
-        self._rows_kept = change.mark < table.mark
         more, written = rewriting or room_bytes <= 0, [(session, session.version) for session in resting]
-        self._disk.compact(self._cell, compaction, partial(self._compacted, written, clear, more))
-
-    def _moves_to_log(self, whole: bool) -> Moves:
-        before, moves = self._logged_moves, self.table.archive.moves
-        self._logged_moves = moves
-        changed = {old: new for old, new in moves.items() if whole or before.get(old) != new}
-        return dict.fromkeys(before.keys() - moves.keys(), 0) | changed
+        self._disk.compact(self._cell, logged, compaction, partial(self._compacted, written, clear, more))
 
     def _archive_resting(self, room_bytes: int) -> tuple[list[Session], int]:
-        """A session from before the mark stays out: a catch-up has brought it, and news of it may be on its way."""
         table, resting = self.table, []
         for session in table.sessions.values():
-            archivable = session.touched >= table.mark and session.touched not in table.archive.moves
-            if (session.finish or session.touched < table.clock - AT_REST_S) and archivable:
+            if session.finish or (session.touched != table.clock and table.age_s(session.touched) > AT_REST_S):
                 resting.append(session)
                 if session.archived != session.version:
                     table.put_in_archive(session)
@@ -296,8 +281,8 @@ class SessionLog:
     def _compacted(self, written: list[tuple[Session, Version]], cleared: bool, more: bool) -> None:
         self._compactions -= 1
         self.table.archive.clearings -= cleared
-        if not self._compactions and self._erased is None:
-            self.table.erased_rows.clear()
+        if not self._compactions and not self.table.archive.removing:
+            self.table.dropped_rows.clear()
         for session, version in written:
             self.table.release(session, version)
         if not self._compactions and (more or self._compaction_due()):

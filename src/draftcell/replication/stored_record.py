@@ -8,18 +8,17 @@ Whoever changed it had first shown that no other primary can exist.
 from collections.abc import Callable
 
 import msgspec
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import Struct
 
 from draftcell.ports import Clock, Reading, Records
 from draftcell.protocol.peer import Record
-from draftcell.replication.marks import Marks
 from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
 
 Failed = Callable[[str], object]
 
 
 class Count(Struct):
-    puts: int | UnsetType | None = UNSET  # of the key, with the one that wrote this. The last release writes none.
+    puts: int | None = 0  # of the key, with the one that wrote this
 
 
 class StoredRecord:
@@ -30,7 +29,6 @@ class StoredRecord:
         self.record: Record | None = None  # one that cannot be decoded counts as missing
         self.sure = False
         self.doubted_at = -float("inf")  # when the last break was noticed
-        self.by_last_release = False  # its primary wrote the record
         self.failure = ""  # of the last call
         self._cell = cell
         self._records = records
@@ -38,10 +36,6 @@ class StoredRecord:
         self._first: Record | None = None  # since that break
         self._read_at = -float("inf")
         self._watching = False
-
-    @property
-    def marks(self) -> Marks:
-        return Marks.read(self.reading.value)
 
     @property
     def doubted_version(self) -> int:
@@ -55,11 +49,11 @@ class StoredRecord:
 
         self._records.read(self._cell, answered, self._noting(failed))
 
-    def swap(self, record: Record, marks: Marks, done: Callable[[bool], object], failed: Failed) -> None:
+    def swap(self, record: Record, done: Callable[[bool], object], failed: Failed) -> None:
         """It lands only on the last reading, in a store that has had no break since."""
         old = self.reading
         puts = None if old.puts is None else old.puts + 1
-        fields = msgspec.to_builtins(record) | msgspec.to_builtins(marks) | {"puts": puts}
+        fields = msgspec.to_builtins(record) | {"puts": puts}
         new = Reading(msgspec.json.encode(fields), old.era, puts)
 
         def answered(landed: bool) -> None:
@@ -93,17 +87,14 @@ class StoredRecord:
             return
         record, puts = _decoded(reading.value)
         by_hand = None not in (puts, reading.puts) and puts != reading.puts
-        self.by_last_release = puts is UNSET
-        if self.by_last_release:  # which ignores breaks and would never end this doubt
-            self.sure = True
-        elif record is None or by_hand or reading.era != self.reading.era:
+        if record is None or by_hand or reading.era != self.reading.era:
             self.sure, self.doubted_at, self._first = False, self._clock.time(), record
         elif record.newer_than(self._first):
             self.sure = True
         self.reading, self.record = reading, record
 
 
-def _decoded(value: bytes | None) -> tuple[Record | None, int | UnsetType | None]:
+def _decoded(value: bytes | None) -> tuple[Record | None, int | None]:
     try:
         return msgspec.json.decode(value or b"", type=Record), msgspec.json.decode(value or b"", type=Count).puts
     except msgspec.DecodeError:

@@ -48,6 +48,7 @@ class Admin:
         self._node = node
         self._access = access
         self._live = Live(node)
+        self._eraser = purges.Eraser(node)
         self._registry = CollectorRegistry()
         self._registry.register(Exporter(node, self._live))
         ProcessCollector(registry=self._registry)
@@ -78,7 +79,7 @@ class Admin:
             erasure = msgspec.json.decode(await request.read(), type=Erasure)
         except (msgspec.DecodeError, UnicodeError) as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
-        return _json(await purges.erase(self._node, erasure))
+        return _json(await self._eraser.erase(erasure))
 
     async def status(self, request: web.Request) -> web.Response:
         return _json(self._node.status())

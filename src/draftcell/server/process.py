@@ -174,9 +174,8 @@ async def _build_node(
     if disk.full:
         for copy in node.copies.values():
             copy.stall()
-    else:
-        disk.keep_stamp = binding.keep_stamp
-        disk.in_memory = lambda cell: [node.copies[cell].remnant()]
+    disk.keep_stamp = binding.keep_stamp
+    disk.in_memory = lambda cell: node.copies[cell].remnant()
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
     return node, store, binding
 

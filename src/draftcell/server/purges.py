@@ -1,40 +1,56 @@
 """The admin calls that delete sessions. Each answers only once no file of this server has a trace of them."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 
-from draftcell.cell.erasure import Erasing
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ERASE_WITHIN_S, Erased, Erasure
 from draftcell.replication.context import logger
+from draftcell.sessions.erasures import owner
 
 POLL_S = 0.02
+COUNTS_KEPT = 100
 
 
 async def discard(node: Node) -> None:
     node.discard()
-    await _purge(node)
-
-
-async def erase(node: Node, erasure: Erasure) -> Erased:
-    erasing = Erasing(node, erasure)
-    await _until(lambda: not erasing.unconfirmed, "its standbys or the record store have not taken the erasure")
-    await _purge(node)
-    if erasing.sessions:
-        logger.info("%s: erased %d sessions of one rider, at an operator's request", node.me.name, erasing.sessions)
-    return erasing.answer
-
-
-async def _purge(node: Node) -> None:
     purge = node.copies.purge()
-    await _until(lambda: node.copies.purges_done >= purge, "its disk has not finished deleting")
+    await _until(lambda: node.copies.purges_done >= purge)
 
 
-async def _until(done: Callable[[], bool], otherwise: str) -> None:
+def erasing(node: Node, packed: bytes) -> Callable[[], bool]:
+    """Take an erasure. The result says whether it is on the disk, and its text in none of the files."""
+    node.erasures.add(packed)
+    written, purge = node.erasures.written, node.copies.purge()
+    return lambda: node.erasures.synced >= written and node.copies.purges_done >= purge
+
+
+class Eraser:
+    """Owns the number of sessions that each recent erasure took, since it often comes from another server first."""
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._total = node.copies.erased
+        self._counts: deque[tuple[bytes, int]] = deque(maxlen=COUNTS_KEPT)
+        node.erasures.listeners.append(self._count)
+
+    async def erase(self, erasure: Erasure) -> Erased:
+        await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id)))
+        return Erased(dict(self._counts).get(packed, 0), self._node.records.agrees(packed[0]))
+
+    def _count(self, new: bytes) -> None:
+        if count := self._node.copies.erased - self._total:
+            self._total += count
+            self._counts.append((new, count))
+            logger.info("%s: erased %d sessions, at an operator's request", self._node.me.name, count)
+
+
+async def _until(done: Callable[[], bool]) -> None:
     try:
         async with asyncio.timeout(ERASE_WITHIN_S):
             while not done():
                 await asyncio.sleep(POLL_S)
     except TimeoutError:
-        raise UserError(otherwise) from None
+        raise UserError("its disk has not finished deleting") from None

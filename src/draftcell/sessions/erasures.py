@@ -17,6 +17,8 @@ from draftcell.protocol.erasures import ERASURE_BYTES as ERASURE_BYTES
 from draftcell.protocol.erasures import ID_BYTES as ID_BYTES
 from draftcell.protocol.erasures import OWNER_BYTES as OWNER_BYTES
 from draftcell.protocol.erasures import PARTS, SUM_BYTES
+from draftcell.protocol.peer import Origin
+from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
 EMPTY_SUM = bytes(SUM_BYTES)
@@ -91,9 +93,10 @@ class Erasures:
         """What a session of that phone names if it is made now. It is empty for a phone that was never erased."""
         return b"".join(self.ids(owner(phone))) if self else b""
 
-    def dead(self, phone: str, named: bytes) -> bool:
+    def dead(self, phone: str, named: bytes, origin: Origin | None = None) -> bool:
         """Whether an erasure of that phone is known that its session does not name."""
-        return bool(self) and not set(unpack(named, ID_BYTES)).issuperset(self.ids(owner(phone)))
+        unnamed = set(self.ids(owner(phone))).difference(unpack(named, ID_BYTES)) if self else ()
+        return any(reaches(erasure_id, origin) for erasure_id in unnamed)
 
     def add(self, packed: bytes) -> bytes:
         """Returns those that are new."""

@@ -1,232 +1,104 @@
-"""What happens to a copy's seconds when it meets one whose clock ran on elsewhere.
+"""How old a session is, by clocks that are never compared across histories.
 
-A recovery begins a line of primaries. If it had only old disks, the line counts seconds that a copy which was away has
-counted already, so the marks and erasures of each would hit the wrong sessions of the other. Each copy, and the cell's
-record, therefore lists the lines that it knows, with the second at which each began. Before a copy takes anything from
-another, it carries its lines forward, with their sessions and erasures:
+A founding or a recovery may start from old disks, so it cannot know which seconds its cell has counted already. It
+therefore begins a line: a random id, with a clock at 0. Takeovers continue that line. A session is stamped with the
+line and the second in which it was last served, and has expired once that line's mark is past its second.
 
-- a line that both know, to the later of their two seconds for it;
-- a line that only this copy knows, past the other's clock, since it came later.
+A primary adds each second that it serves to every line that it knows. So a line's clock never counts more service than
+its sessions have really had, wherever it ran, and copies merge clocks and marks by taking the larger. A line that has
+been served for the whole retention closes all others, since their sessions are at least that old.
 
-If each has a line that the other lacks, as when the record was lost along with the disks, the lines show no order. A
-primary that is already serving, or takes over from one, is then the later, since its census has given up all that it
-did not merge. Otherwise the one that is behind catches up with the other's clock. Its sessions keep their age, and no
-erasure crosses over.
-
-The last release names no lines, so its copies get an entry for all that they may have followed. Epochs and seconds can
-both come twice, so that entry stands only for lines that began beside such a server. With others, the order is unknown.
-So it is if such a copy was emptied and `forgot` its epoch, except that a line which is being served is the later.
+A stamp is one integer, with the line above the second. Stamps of one line compare as their seconds do.
 """
 
-from collections.abc import Callable
-from itertools import count
-from operator import itemgetter
-from typing import NamedTuple
+from collections.abc import Iterable
+from hashlib import blake2b
 
-from draftcell.protocol.limits import PROMISED_RESUME_S
-from draftcell.protocol.peer import NO_PROCESS, Holdings, Lines, Piece
-from draftcell.sessions.table import Erasures, Table, owner
+from draftcell.protocol.peer import Lines
+from draftcell.protocol.ranges import LINE_BITS, SECOND_BITS
 
-AHEAD_S = 2  # of the cell's clock, that an erasure reaches: a deposed primary's disk may hold the next second
-MOST_LINES = 256
-UNNAMED = f".{NO_PROCESS}"
-EVENED = "="  # after a line's name, makes an entry which says that it has moved without its erasures
-MIXED = "+"  # ends the name of a line that began beside a server of the last release
-VAGUE = "~"  # ends the name of a line whose first second is unknown, and so stands for all that was held
-SLACK_S = PROMISED_RESUME_S  # that a clock may run on while two copies are being compared
+NO_LINE = 0
+CLOSED = (1 << SECOND_BITS) - 1  # a mark that every second is before
+SPANS_A_RETENTION = 15
+UNKNOWN = (0, 0)  # the clock and the mark of a line that a copy has not heard of
+
+Marks = dict[int, int]  # by line: the first second that has not expired
 
 
-class Summary(NamedTuple):
-    lines: Lines | None  # the last release gives none
-    clock: int
-    erasures: Erasures
-    mark: int = 0
-    serving: bool = False
+def draw(*entropy: object) -> int:
+    """The id of a line."""
+    return 1 + int.from_bytes(blake2b(repr(entropy).encode(), digest_size=8).digest()) % ((1 << LINE_BITS) - 1)
 
 
-Copy = Summary | Table | Holdings
+def stamp_of(line: int, second: int) -> int:
+    return line << SECOND_BITS | second
 
 
-class Shift(NamedTuple):
-    lines: Lines  # that must move
-    seconds: int
-    erasures: frozenset[bytes] = frozenset()  # and whose erasures move with them
-    evens: bool = False
+def line_of(stamp: int) -> int:
+    return stamp >> SECOND_BITS
 
 
-def begin(table: Table, epoch: int, start: int, mixed: bool = False) -> None:
-    """In a second of its own, so that no session which it inherits can pass for one that it served."""
-    table.clock += bool(table.clock or table.lines)
-    join(table, {f"{epoch}.{start}{MIXED * mixed}": table.clock})
+def second_of(stamp: int) -> int:
+    return stamp & CLOSED
 
 
-def name_vaguely(table: Table, epoch: int, start: int) -> None:
-    """For a line that the last release began. Such a line only catches up with another's clock."""
-    join(table, {f"{epoch}.{start}.{table.clock}{VAGUE}": table.mark})
+def expired(stamp: int, marks: Marks) -> bool:
+    return stamp & CLOSED < marks.get(stamp >> SECOND_BITS, 0)
 
 
-def second_s(table: Table) -> int:
-    """How long the clock's present second lasts. It pays back the seconds that lines took to begin in."""
-    firsts = set(_named(table.lines).values())
-    return next(length for length in count(1) if table.clock + 1 - length not in firsts)
+def marks_of(lines: Lines) -> Marks:
+    return {line: mark for line, (_, mark) in lines.items() if mark}
 
 
-def erasure_second(copy: Copy) -> int:
-    """For an erasure that is made now. It is later than any which the line inherited, so the two can be told apart."""
-    return copy.clock + AHEAD_S
+def span_s(retention_s: int) -> int:
+    """Sessions expire one span of seconds at a time, and each span has a file to delete."""
+    return max(1, retention_s // SPANS_A_RETENTION)
 
 
-def followed_unnamed(table: Table, epoch: int) -> None:
-    """The last release names no lines. This entry stands for all that began by that epoch and by this second."""
-    join(table, {f"{epoch}{UNNAMED}": table.clock})
+def later(ours: int, theirs: int, now: int) -> int:
+    """The stamp for a session of which two copies meet. Two earlier lines have no order, so it then counts as fresh."""
+    if line_of(ours) == line_of(theirs):
+        return max(ours, theirs)
+    return next((stamp for stamp in (ours, theirs) if line_of(stamp) == line_of(now)), now)
 
 
-def followed_by(ours: Lines, epoch: int) -> Lines:
-    """Our lines that a copy of the last release has, which ran on further than we did and was in step in that epoch."""
-    return {line: since for line, since in _named(ours).items() if _epoch(line) <= epoch}
+def place(stamp: int, now: int) -> int:
+    """An order of all stamps in which the present line comes last, so that a session's stamp only ever moves on."""
+    return (stamp - stamp_of(line_of(now) + 1, 0)) % (1 << LINE_BITS + SECOND_BITS)
 
 
-def join(table: Table, theirs: Lines) -> None:
-    if later := {line: since for line, since in theirs.items() if since > table.lines.get(line, -1)}:
-        newest = sorted((table.lines | later).items(), key=itemgetter(1, 0))[-MOST_LINES:]
-        table.lines = dict(newest)
+def news(ours: Lines, theirs: Lines) -> Lines:
+    """The lines that a merge changes."""
+    pairs = ((line, ours.get(line, UNKNOWN), other) for line, other in theirs.items())
+    merged = {line: (max(own[0], other[0]), max(own[1], other[1])) for line, own, other in pairs}
+    return {line: state for line, state in merged.items() if state != ours.get(line)}
 
 
-def means_the_same(erasure: int, ours: Lines, theirs: Lines) -> bool:
-    """The other has each of our lines where we do, and had begun no other by the second in which it was made.
+def reaching(stamps: Iterable[int]) -> Lines:
+    """The least clocks that could have given these stamps."""
+    return {line_of(stamp): (second_of(stamp), 0) for stamp in sorted(stamps)}
 
-    Otherwise it would pass for a later second of that line, and all of the line's sessions would age to it.
+
+def ticked(lines: Lines, own: int, retention_s: int) -> Lines:
+    """The open lines, one second later.
+
+    A deposed primary's disk may hold one second that was never confirmed, so each mark stays one further back. All the
+    marks rise together, once any has passed a span, so that no copy of a session outlasts a later one in another line.
     """
-    lacking = (since for line, since in _named(theirs).items() if line not in ours)
-    return within(ours, theirs) and all(erasure - AHEAD_S < since for since in lacking)
+    clocks = {line: min(clock + 1, CLOSED - 1) for line, (clock, mark) in lines.items() if mark != CLOSED}
+    marks = {line: max(clock - retention_s - 1, 0) for line, clock in clocks.items()}
+    whole = {line: mark - mark % span_s(retention_s) for line, mark in marks.items()}
+    due = any(mark > lines[line][1] for line, mark in whole.items())
+    return {line: (clock, marks[line] if due and line != own else whole[line]) for line, clock in clocks.items()}
 
 
-def earlier(ours: Lines, theirs: Lines) -> bool:
-    """The other has all of our lines, and has moved one or begun another since."""
-    named = _named(ours)
-    return named != _named(theirs) and all(theirs.get(line, -1) >= since for line, since in named.items())
+def closing(lines: Lines, now: int, retention_s: int) -> Lines:
+    """The other lines that are still open, as closed, once the present one has been served for the whole retention."""
+    if second_of(now) <= retention_s:
+        return {}
+    return {line: (clock, CLOSED) for line, (clock, mark) in lines.items() if mark != CLOSED and line != line_of(now)}
 
 
-def within(ours: Lines, theirs: Lines) -> bool:
-    """The other has each of our lines where we do."""
-    return _named(ours).items() <= theirs.items()
-
-
-def remembered(ours: Lines, theirs: Lines) -> Lines:
-    """Without those that the other may have dropped to make room."""
-    oldest = min(theirs.values()) if len(theirs) >= MOST_LINES else -1
-    return {line: since for line, since in ours.items() if line in theirs or since > oldest}
-
-
-def carried(second: int, then: Lines, now: Lines) -> int:
-    """Where that second is, once its line has moved as it has since."""
-    began = [(since, line) for line, since in _named(then).items() if since <= second]
-    return second + now[max(began)[1]] - max(began)[0] if began else second
-
-
-def crossed(ours: Lines, theirs: Lines | None) -> bool:
-    return bool(theirs and _lacking(_named(ours), theirs) and _lacking(_named(theirs), ours))
-
-
-def forked(ours: Lines, theirs: Lines) -> bool:
-    """We have a line that the other lacks, and nothing shows that it is the later."""
-    own = _lacking(_named(ours), theirs)
-    return crossed(ours, theirs) or _vague(own) or bool(_within_unnamed(own, theirs))
-
-
-def behind(ours: Copy, theirs: Copy, serving: Copy | None = None, forgot: bool = False) -> Shift | None:
-    """What our copy must carry next, before it takes the other's clock, lines or erasures. Either may be `serving`."""
-    if ours.lines is None or theirs.lines is None:
-        return None
-    named, known = _named(ours.lines), theirs.lines
-    own = _lacking(named, known)
-    if late := {line: since for line, since in named.items() if known.get(line, since) > since}:
-        since = min(late.values())
-        moving = late | {line: second for line, second in own.items() if second >= since}
-        evened = any(line + EVENED in known for line in late)
-        stayed = {name for name, before in ours.erasures.items() if evened and theirs.erasures.get(name) == before}
-        return Shift(moving, min(known[line] - late[line] for line in late), _made_since(ours, since) - stayed)
-    ordered = serving is not None and crossed(ours.lines, known)
-    if not own or (ordered and serving is theirs):
-        return None
-    since = max(own.values()) if forgot else min(own.values())
-    unordered = serving is not ours if forgot else forked(ours.lines, known) and not ordered
-    if unordered or _vague(own) or any(named[line] > since for line in named if line in known):
-        return Shift(own, gap, evens=True) if (gap := theirs.clock - ours.clock) > SLACK_S else None
-    news = (before for name, before in theirs.erasures.items() if before > ours.erasures.get(name, 0))
-    reach = max([theirs.clock - 1, *news])
-    if (reach <= since and theirs.clock < max(since, 1)) or reach + AHEAD_S <= ours.mark:  # or it has all expired
-        return None
-    return Shift(own, reach + AHEAD_S - since, _made_since(ours, since), evens=forgot)
-
-
-def far_behind(ours: Copy, theirs: Copy, serving: Copy | None) -> bool:
-    """By more than the other's clock can have run on since our copy carried its lines."""
-    return (shift := behind(ours, theirs, serving)) is not None and shift.seconds > SLACK_S
-
-
-def carry(
-    table: Table, theirs: Copy, erase: Callable[[Erasures], object], serving: Copy | None = None, forgot: bool = False
-) -> list[Piece]:
-    """Move all that is behind. `erase` applies the erasures that move.
-
-    Each copy moves its own sessions. The pieces that are returned are of the few others that must be touched.
-    """
-    while shift := behind(table, theirs, serving, forgot):
-        table.move(min(shift.lines.values()), shift.seconds)
-        moved = {line: second + shift.seconds for line, second in shift.lines.items()}
-        table.lines = table.lines | moved | {line + EVENED: moved[line] for line in moved if shift.evens}
-        erase({name: table.erasures[name] + shift.seconds for name in sorted(shift.erasures)})
-    if theirs.lines is None or (serving is theirs and crossed(table.lines, theirs.lines)):
-        return []
-    return _spare(table, theirs.lines, theirs.erasures) if forgot or forked(table.lines, theirs.lines) else []
-
-
-def moved_pieces(table: Table, since: int, erased: Erasures) -> list[Piece]:
-    """A move from that second on, for a copy of the last release, which moves nothing itself.
-
-    It applies the erasures that moved first, and so needs their riders' later sessions again in full.
-    """
-    moved = table.touched_since(since)
-    return [each.piece(0 if owner(each.head.phone) in erased else len(each.tokens)) for each in moved]
-
-
-def _spare(table: Table, theirs: Lines, erasures: Erasures) -> list[Piece]:
-    """Where the order of two lines is unknown, the erasures of one take nothing that the other served."""
-    since, pieces = min(_lacking(_named(table.lines), theirs).values()), []
-    for session in table.owned_by(new := table.new_erasures(erasures)):
-        if since <= session.touched < (before := new[owner(session.head.phone)]):
-            table.hold(session.id)
-            session.touched, table.clock = before, max(table.clock, before)
-            pieces.append(session.piece(len(session.tokens)))
-    return pieces
-
-
-def _named(lines: Lines) -> Lines:
-    return {line: since for line, since in lines.items() if not line.endswith((UNNAMED, EVENED))}
-
-
-def _vague(lines: Lines) -> bool:
-    return any(line.endswith(VAGUE) for line in lines)
-
-
-def _lacking(ours: Lines, theirs: Lines) -> Lines:
-    """Those that the other has neither listed, nor forgotten, nor followed without a name."""
-    remembered = min(theirs.values()) if len(theirs) >= MOST_LINES else 0
-    followed = {line for line in _within_unnamed(ours, theirs) if line.endswith(MIXED)} | theirs.keys()
-    return {line: since for line, since in ours.items() if line not in followed and since >= remembered}
-
-
-def _within_unnamed(ours: Lines, theirs: Lines) -> list[str]:
-    unnamed = [(_epoch(line), second) for line, second in theirs.items() if line.endswith(UNNAMED)]
-    return [line for line in ours if any(_epoch(line) <= epoch and ours[line] <= second for epoch, second in unnamed)]
-
-
-def _epoch(line: str) -> int:
-    return int(line.partition(".")[0])
-
-
-def _made_since(copy: Copy, since: int) -> frozenset[bytes]:
-    """An erasure that is ahead of the clock came from an operator's command, in another copy's seconds."""
-    last = erasure_second(copy)
-    return frozenset(name for name, before in copy.erasures.items() if since + AHEAD_S <= before <= last)
+def behind_s(ours: Lines, theirs: Lines) -> int:
+    """The seconds of service that the other copy has seen and ours has not, as far as one line shows."""
+    return max([0, *(clock - ours.get(line, UNKNOWN)[0] for line, (clock, _) in theirs.items())])

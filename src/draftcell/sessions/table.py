@@ -1,85 +1,30 @@
 """One copy of a cell's sessions, and the merge that serves replication, catch-up, takeover and recovery.
 
-Everything here only grows: a reply by tokens, and `touched`, `clock`, `mark` and each erasure by seconds. Merging takes
-the larger of each, so copies can meet in any order. The clock counts the seconds that the cell has been served. A
-session has expired once the mark has passed the time it was last touched, which holds for every older copy of it too.
-An erasure is a mark for one phone's sessions.
-
-Two replies that differ are never joined. One replaces the other only when a primary says so, by the rule in `disputes`.
+Everything here only grows, so copies can meet in any order: the clocks and marks (`lines`), and each session's stamp,
+rank and reply. Of two copies of a session one wins whole (`Version.beats`), so two replies are never joined. What has
+expired or been erased is dropped first, and takes no part.
 """
 
-import hashlib
 from array import array
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator
-from operator import itemgetter
+from collections.abc import Collection, Iterable, Iterator
+from functools import partial
 from weakref import WeakValueDictionary
 
-from msgspec import Struct
-
-from draftcell.ports import ArchiveReader, Listing
+from draftcell.ports import ArchiveReader
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Head, Lines, Piece
+from draftcell.protocol.peer import Head, Lines, Piece, Version
 from draftcell.protocol.phone import Finish
-from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, Version, checksum
-from draftcell.sessions.running_hash import EMPTY, hash_of
+from draftcell.sessions import lines
+from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
+from draftcell.sessions.erasures import Erasures, owner
+from draftcell.sessions.running_hash import hash_of
+from draftcell.sessions.session import TOKEN_BYTES, TOKEN_TYPE, Session
 
-TOKEN_TYPE = "I"
-TOKEN_BYTES = 4
-OWNER_BYTES = 12
+__all__ = ["TOKEN_BYTES", "TOKEN_TYPE", "Session", "Table", "owner"]
+
 LAST_STEP_S = 2  # a walk takes these last seconds in one step, since running sessions move between them
 WALK_SESSIONS = 1000  # in one step, roughly
-
-Erasures = dict[bytes, int]  # by owner: the sessions that were last touched before this second are erased
-
-
-def owner(phone: str) -> bytes:
-    """Stands for a phone where its name should not be kept."""
-    return hashlib.sha256(phone.encode()).digest()[:OWNER_BYTES]
-
-
-class Session(Struct, weakref=True):
-    """One request, its owner, and its reply so far."""
-
-    id: bytes
-    head: Head
-    tokens: "array[int]"
-    finish: Finish
-    touched: int
-    archived: Version | None = None  # what the archive holds of it
-    hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
-
-    @property
-    def version(self) -> Version:
-        return self.touched, len(self.tokens), self.hash_at(len(self.tokens))
-
-    def hash_at(self, position: int) -> int:
-        """The hash of the reply's first tokens. It runs on from the last answer, unless that was further along."""
-        start, before = self.hashed if self.hashed[0] <= position else (0, EMPTY)
-        value = hash_of(self.tokens[start:position], before)
-        self.hashed = min(position, len(self.tokens)), value
-        return value
-
-    def piece(self, start: int) -> Piece:
-        """What a copy that has `start` tokens is missing."""
-        tokens, (position, before) = self.tokens[start:].tobytes(), self.hashed
-        if not start:
-            return Piece(self.id, self.touched, 0, tokens, self.finish, self.head, None)
-        if position != start:
-            before = self.hash_at(start)
-        self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
-        return Piece(self.id, self.touched, start, tokens, self.finish, None, before)
-
-    def begins_with(self, length: int, text_hash: int | None) -> bool:
-        """Whether that is the start of this reply. A sender that gives no hash is taken at its word."""
-        return length <= len(self.tokens) and text_hash in (None, self.hash_at(length))
-
-    def contradicts(self, piece: Piece) -> bool:
-        if piece.start > len(self.tokens):
-            return False
-        held = self.tokens[piece.start :].tobytes()
-        agrees = piece.tokens.startswith(held) or held.startswith(piece.tokens)
-        return not (agrees and self.begins_with(piece.start, piece.before))
 
 
 class Table:
@@ -89,17 +34,15 @@ class Table:
     and change it later.
     """
 
-    def __init__(self, reader: ArchiveReader | None = None) -> None:
+    def __init__(self, reader: ArchiveReader | None = None, erasures: Erasures | None = None) -> None:
         self.sessions: dict[bytes, Session] = {}  # only those that have changed lately
         self.archive = Archive(reader)
-        self.clock = 0
-        self.mark = 0
-        self.erasures: Erasures = {}
+        self.clock = lines.stamp_of(lines.NO_LINE, 0)  # the present second, in the line of its last primary
         self.lines: Lines = {}  # replaced, and never changed in place
-        self.moved = False  # its seconds have, since that was last saved
-        self.erased_rows: set[bytes] = set()  # that the disk may still show. A move could take them past their erasure.
+        self.marks: lines.Marks = {}  # likewise
+        self.erasures = Erasures() if erasures is None else erasures  # the server's
+        self.dropped_rows: set[bytes] = set()  # that the disk may still show
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
-        self._below_mark = False  # a primary whose mark was earlier has given it a session that had expired here
 
     def __len__(self) -> int:
         return self.archive.count + sum(not self._counted(session) for session in self.sessions.values())
@@ -107,15 +50,29 @@ class Table:
     def __bool__(self) -> bool:
         return bool(self.sessions or self.archive.count)
 
+    @property
+    def line(self) -> int:
+        return lines.line_of(self.clock)
+
+    def age_s(self, stamp: int) -> int:
+        return self.lines.get(lines.line_of(stamp), lines.UNKNOWN)[0] - lines.second_of(stamp)
+
     def get(self, session_id: bytes) -> Session | None:
         session = self.sessions.get(session_id) or self._lent.get(session_id)
-        if session is None and (piece := self.archive.find(session_id, self.mark)) is not None:
+        if session is None and (piece := self.archive.find(session_id)) is not None:
             session = next(self._read([piece]), None)
         return session
 
     def open(self, session_id: bytes, head: Head) -> Session:
-        session = self.sessions[session_id] = Session(session_id, head, array(TOKEN_TYPE), Finish.NOT_YET, 0)
+        session = self.sessions[session_id] = Session(session_id, head, array(TOKEN_TYPE), Finish.NOT_YET, self.clock)
+        session.named = self.erasures.named(head.phone)
         return session
+
+    def touch(self, session: Session) -> Piece:
+        """Stamp it now. Returns the piece to write."""
+        self.hold(session.id)  # or an archived one is forgotten if its seat lets go before the write
+        session.touched = self.clock
+        return session.piece(len(session.tokens))
 
     def hold(self, session_id: bytes) -> Session | None:
         """Keep the session in memory, until it is released."""
@@ -125,9 +82,9 @@ class Table:
 
     def put_in_archive(self, session: Session) -> None:
         if session.archived is not None:
-            self.archive.remove(session.id, session.head, session.archived)
+            self.archive.remove(session.id, session.archived)
         session.archived = session.version
-        self.erased_rows.discard(session.id)
+        self.dropped_rows.discard(session.id)
         self.archive.add(session.piece(0), session.archived)
 
     def release(self, session: Session, version: Version) -> None:
@@ -136,153 +93,133 @@ class Table:
             self._lent[session.id] = self.sessions.pop(session.id)
 
     def merge(self, piece: Piece) -> bool:
-        """Take what is new in the piece. False if it cannot be joined on, for a gap or for a different text."""
-        session = self.sessions.get(piece.session) or self.hold(piece.session)
-        if session is None:
-            if piece.head is None:
-                return False
-            if self.erased(piece.head.phone, piece.touched):
-                return True
-            session = self.open(piece.session, piece.head)
-        follows = piece.start == len(session.tokens) and session.hashed == (piece.start, piece.before)  # as is usual
-        if not follows and session.contradicts(piece):
-            if piece.start or not piece.overrules:
-                return False
-            session.tokens, session.hashed = array(TOKEN_TYPE), (0, EMPTY)  # a new array, as caches refer to the old
-        overlap = len(session.tokens) - piece.start
-        if overlap < 0:
+        """Take what is new in the piece. False if it wins but cannot be joined on, for a gap or a different text."""
+        session = self.sessions.get(piece.session)
+        if (
+            session is not None
+            and piece.touched == self.clock
+            and piece.rank == session.rank
+            and piece.start == len(tokens := session.tokens)
+            and session.hashed == (piece.start, piece.before)
+        ):  # as for nearly every ack
+            tokens.frombytes(piece.tokens)
+            session.touched, session.finish = piece.touched, piece.finish
+            session.hashed = len(tokens), hash_of(piece.tokens, piece.before)
+            return True
+        if lines.expired(piece.touched, self.marks):
+            return True
+        session = session or self.hold(piece.session)
+        if (head := session.head if session else piece.head) is None:
             return False
-        if tokens := piece.tokens[overlap * TOKEN_BYTES :]:
-            session.tokens.frombytes(tokens)
-            session.finish, length = piece.finish, len(session.tokens)
-            session.hashed = length, hash_of(tokens, session.hashed[1]) if follows else session.hash_at(length)
-        if piece.touched > session.touched:
-            session.touched = piece.touched
-        self._below_mark |= session.touched < self.mark
-        return True
+        if self.erased(head.phone, piece):
+            return True
+        if session is None:
+            if not piece.start:
+                self.sessions[piece.session] = _whole(piece, head)
+            return not piece.start
+        if joined := session.take(piece):
+            session.touched = lines.later(session.touched, piece.touched, self.clock)
+        return joined
 
     def contradicts(self, piece: Piece) -> bool:
         return (session := self.get(piece.session)) is not None and session.contradicts(piece)
 
-    def expire(self, mark: int) -> None:
-        if mark > self.mark or (mark == self.mark and self._below_mark):
-            self.mark, self._below_mark = mark, False
-            self.archive.expire(mark)
-            self.erasures = {name: before for name, before in self.erasures.items() if before > mark}
-            self._drop(session for session in (*self.sessions.values(), *self._lent.values()) if session.touched < mark)
+    def follow(self, clock: int) -> None:
+        """That is the primary's present second, in its line."""
+        if clock != self.clock:
+            self.clock = clock
+            self.meet(lines.reaching([clock]))
 
-    def move(self, since: int, by_s: int) -> None:
-        """The clock, and each session that was last touched from that second on, are now that much later."""
-        for session in (self.sessions | dict(self._lent)).values():
-            session.touched += by_s * (session.touched >= since)
-            if (row := session.archived) is not None and row[0] >= max(since, self.mark):
-                session.archived = row[0] + by_s, *row[1:]
-        self.archive.move(since, by_s)
-        self.clock, self.moved = self.clock + by_s, True
+    def meet(self, theirs: Lines) -> None:
+        """Take the larger of each clock and mark, and drop what has expired."""
+        if news := lines.news(self.lines, theirs):
+            self.lines = self.lines | news
+        self.clock = lines.stamp_of(self.line, self.lines.get(self.line, lines.UNKNOWN)[0])
+        if risen := lines.marks_of(news).items() - self.marks.items():
+            marks = self.marks = self.marks | dict(risen)
+            self.archive.expire(marks)
+            self._drop([each for each in self._referred_to() if lines.expired(each.touched, marks)])
 
-    def lift_moved(self, most: int) -> list[Session]:
-        """Take some sessions whose rows have moved out of the archive. They must be saved with its next change."""
-        sessions = list(self._read(self.archive.take_moved(most)))
-        for session in sessions:
-            self.sessions[session.id] = session
-            if session.archived is not None:
-                self.archive.remove(session.id, session.head, session.archived)
-                session.archived = None
-        return sessions
+    def erased(self, phone: str, copy: Session | Piece) -> bool:
+        return self.erasures.dead(phone, copy.named, copy.origin)
 
-    def erased(self, phone: str, touched: int) -> bool:
-        return bool(self.erasures) and touched < self.erasures.get(owner(phone), 0)
-
-    def new_erasures(self, erasures: Erasures) -> Erasures:
-        return {name: before for name, before in erasures.items() if before > self.erasures.get(name, self.mark)}
-
-    def erase(self, erasures: Erasures) -> list[Session]:
-        """Take the erasures that are new, and return the sessions that they remove."""
-        if not (new := self.new_erasures(erasures)):
-            return []
-        suspects = self.owned_by(new)
-        self.erasures = self.erasures | new
-        gone = [session for session in suspects if self.erased(session.head.phone, session.touched)]
+    def erase(self, owners: Collection[bytes]) -> list[Session]:
+        """Call when an erasure of these has become known. Returns the sessions that go."""
+        gone = [each for each in self.owned_by(owners) if self.erased(each.head.phone, each)]
         self._drop(gone)
-        self.erased_rows.update(session.id for session in gone if session.archived is not None)
         return gone
 
-    def owned_by(self, names: Collection[bytes]) -> list[Session]:
-        reader = self.archive.reader
-        pieces = [piece for name in names for piece in reader.owned_by(name)] if reader else []
-        return [session for session in self._with_memory(pieces) if owner(session.head.phone) in names]
+    def owned_by(self, owners: Collection[bytes]) -> list[Session]:
+        pieces = reader.owned_by(owners) if (reader := self.archive.reader) else []
+        return [session for session in self._with_memory(pieces) if owner(session.head.phone) in owners]
 
     def clear(self) -> None:
         self.sessions.clear()
         self._lent.clear()
-        self.erasures = {}
-        self.archive.restore({}, {})
-        self.archive.moves = {}
+        self.archive.clear()
 
     def sums(self) -> Sums:
-        """A checksum of ids and lengths for each second in which sessions were last touched.
+        """A checksum of the sessions that have each stamp.
 
-        Two copies agree on every second but the last few, so they compare these and list only the rest.
+        Two copies agree on every stamp but the last few, so they compare these and list only the rest.
         """
-        return self._summed({second: total for second, (_, total) in self.archive.totals.items()}, itemgetter(1))
+        sums = Counter({stamp: total for stamp, (_, total) in self.archive.totals.items()})
+        for session in self.in_memory():
+            sums[session.touched] += checksum(session.id, session.version)
+            if session.archived is not None and self._counted(session):
+                sums[session.archived.touched] -= checksum(session.id, session.archived)
+        return {stamp: total % SUM_MODULUS for stamp, total in sums.items() if total % SUM_MODULUS}
 
-    def text_sums(self) -> Sums:
-        """The same for ids and hashes, in the seconds that have them. They tell replies of equal length apart."""
-        unknown = self.archive.totals.keys() - self.archive.text_sums.keys()
-        sums = self._summed(dict(self.archive.text_sums), itemgetter(2))
-        return {second: total for second, total in sums.items() if second not in unknown}
-
-    def first_seconds(self, seconds: Iterable[int], most: int) -> list[int]:
-        """The first of those seconds, until they hold about `most` sessions. It reads nothing from the disk."""
-        unarchived = Counter(s.touched for s in self.in_memory() if s.archived is None or s.archived[0] != s.touched)
+    def first_stamps(self, stamps: Iterable[int], most: int) -> list[int]:
+        """The first of those stamps, until about `most` sessions have them. It reads nothing from the disk."""
+        held = self.in_memory()
+        unarchived = Counter(s.touched for s in held if s.archived is None or s.archived.touched != s.touched)
         taken, totals = [], self.archive.totals
-        for second in seconds:
-            taken.append(second)
-            if (most := most - unarchived[second] - totals.get(second, (0, 0))[0]) <= 0:
+        for stamp in stamps:
+            taken.append(stamp)
+            if (most := most - unarchived[stamp] - totals.get(stamp, (0, 0))[0]) <= 0:
                 break
         return taken
 
-    def listing(self, seconds: Collection[int]) -> Listing:
-        """The sessions that were last touched in those seconds."""
-        wanted, reader = set(seconds), self.archive.reader
-        listing = {s.id: (len(s.tokens), s.touched) for s in self.in_memory() if s.touched in wanted}
-        if reader and (archived := self._archived(wanted)):
-            rows = {name: row for name, row in reader.listing(archived).items() if name not in self.sessions}
-            self._confirm_complete(reader, archived, (touched for _, touched in rows.values()))
-            listing |= rows
-        return listing
+    def stamps(self) -> set[int]:
+        return {*self.archive.totals, *(session.touched for session in self.in_memory())}
 
-    def seconds(self) -> list[int]:
-        """In which its sessions were last touched."""
-        return [*self.archive.totals, *(session.touched for session in self.in_memory())]
-
-    def expired_by(self, clock: int, retention_s: int) -> bool:
-        """Its own clock says less, since any primary that merges this copy sets that."""
-        return clock > max(self.seconds(), default=0) + retention_s
+    def expired_by(self, theirs: Lines) -> bool:
+        """Whether those marks leave none of its sessions."""
+        marks = lines.marks_of(theirs)
+        return all(lines.expired(stamp, marks) for stamp in self.stamps())
 
     def touched_since(self, since: int) -> list[Session]:
-        return self.touched_in([second for second in self.seconds() if second >= since])
+        """In the present line."""
+        return self.touched_in([each for each in self.stamps() if each >= since and lines.line_of(each) == self.line])
 
-    def touched_in(self, seconds: Collection[int]) -> list[Session]:
-        wanted, reader = set(seconds), self.archive.reader
+    def touched_in(self, stamps: Collection[int]) -> list[Session]:
+        wanted, reader = set(stamps), self.archive.reader
         pieces = []
-        if reader and (archived := self._archived(wanted)):
-            pieces = [piece for piece in reader.touched_in(archived) if piece.session not in self.sessions]
-            self._confirm_complete(reader, archived, (piece.touched for piece in pieces))
+        if reader and (archived := [stamp for stamp in wanted if stamp in self.archive.totals]):
+            pieces = reader.touched_in(archived)
         return [session for session in self._with_memory(pieces) if session.touched in wanted]
 
-    def recent(self, since: int) -> list[Session]:
-        """Of the sessions that were touched since that second: all in memory, and the last one of each phone."""
-        reader = self.archive.reader
-        return [s for s in self._with_memory(reader.latest(since, MAX_SEATS) if reader else []) if s.touched >= since]
+    def recent(self, within_s: int = lines.CLOSED) -> list[Session]:
+        """Of the sessions that are no older than that: all in memory, and each phone's last one in each line."""
+        pieces = []
+        if reader := self.archive.reader:
+            stamps = sorted((stamp for stamp in self.archive.totals if self.age_s(stamp) <= within_s), reverse=True)
+            firsts = {lines.line_of(stamp): stamp for stamp in stamps}
+            pieces = [piece for since in firsts.values() for piece in reader.latest(since, MAX_SEATS)]
+        return [session for session in self._with_memory(pieces) if self.age_s(session.touched) <= within_s]
 
     def walk(self) -> Iterator[list[Session]]:
         """Every session, in steps. The table may change between them, and a session may then come twice."""
-        second = min([self.clock, *self.seconds()])
-        while seconds := self.first_seconds(range(second, self.clock - LAST_STEP_S), WALK_SESSIONS):
-            yield self.touched_in(seconds)
-            second = seconds[-1] + 1
-        yield self.touched_since(second)
+        place, first = partial(lines.place, now=self.clock), 0
+        while True:
+            left = sorted((stamp for stamp in self.stamps() if place(stamp) >= first), key=place)
+            settled = [stamp for stamp in left if place(stamp) < place(self.clock) - LAST_STEP_S]
+            stamps = self.first_stamps(settled, WALK_SESSIONS)
+            yield self.touched_in(stamps or left)
+            if not stamps:
+                return
+            first = place(stamps[-1]) + 1
 
     def in_memory(self) -> list[Session]:
         """Every session that differs from its archived version is among these."""
@@ -291,26 +228,8 @@ class Table:
                 self.sessions[session.id] = session
         return list(self.sessions.values())
 
-    def _summed(self, archived: Sums, part: Callable[[Version], int]) -> Sums:
-        sums = Counter(archived)
-        for session in self.in_memory():
-            sums[session.touched] += checksum(session.id, part(session.version))
-            if session.archived is not None and self._counted(session):
-                sums[session.archived[0]] -= checksum(session.id, part(session.archived))
-        return {second: total % SUM_MODULUS for second, total in sums.items() if total % SUM_MODULUS}
-
-    def _archived(self, seconds: Iterable[int]) -> list[int]:
-        return [second for second in seconds if second in self.archive.totals]
-
-    def _confirm_complete(self, reader: ArchiveReader, seconds: list[int], found: Iterable[int]) -> None:
-        """`found` has the second of each session that was read and is not in memory.
-
-        A session leaves memory only once it is on disk, so writes under way can explain a row too many, never too few.
-        """
-        counts = Counter(found) + Counter(s.archived[0] for s in self.sessions.values() if s.archived is not None)
-        for second in seconds:
-            if counts[second] < self.archive.totals[second][0]:
-                reader.report_missing(second)
+    def _referred_to(self) -> Iterable[Session]:
+        return (dict(self._lent) | self.sessions).values()
 
     def _with_memory(self, pieces: list[Piece]) -> list[Session]:
         return self.in_memory() + list(self._read(piece for piece in pieces if piece.session not in self.sessions))
@@ -319,21 +238,26 @@ class Table:
         """The disk may still show sessions that have expired or been erased."""
         for piece in pieces:
             session = self.sessions.get(piece.session) or self._lent.get(piece.session)
-            head, touched = piece.head, piece.touched
-            gone = touched < self.mark or piece.session in self.erased_rows
-            if session is None and head is not None and not (gone or self.erased(head.phone, touched)):
-                session = Session(piece.session, head, array(TOKEN_TYPE, piece.tokens), piece.finish, touched)
-                session.archived, self._lent[session.id] = session.version, session
+            gone = lines.expired(piece.touched, self.marks) or piece.session in self.dropped_rows
+            if session is None and piece.head is not None and not gone:
+                session = self._lent[piece.session] = _whole(piece, piece.head)
+                session.archived = session.version
             if session is not None:
                 yield session
 
     def _counted(self, session: Session) -> bool:
         """The archive's totals include a version of it."""
-        return session.archived is not None and session.archived[0] >= self.mark
+        return session.archived is not None and not lines.expired(session.archived.touched, self.marks)
 
     def _drop(self, sessions: Iterable[Session]) -> None:
         for session in sessions:
             self.sessions.pop(session.id, None)
             self._lent.pop(session.id, None)
             if session.archived is not None and self._counted(session):
-                self.archive.remove(session.id, session.head, session.archived)
+                self.archive.remove(session.id, session.archived)
+                self.dropped_rows.add(session.id)
+
+
+def _whole(piece: Piece, head: Head) -> Session:
+    tokens = array(TOKEN_TYPE, piece.tokens)
+    return Session(piece.session, head, tokens, piece.finish, piece.touched, piece.rank, piece.named, piece.origin)

@@ -12,13 +12,13 @@ from pathlib import Path
 
 from draftcell.disk.files import look, unusable, write_durably
 from draftcell.disk.frames import scan, seal_all
+from draftcell.disk.layout import ERASURES
 from draftcell.disk.writer_process import version
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.sessions.erasures import unpack
 
 log = logging.getLogger(__name__)
 
-FILE_NAME = "erasures"
 LOOK_EVERY_S = 1.0
 
 
@@ -26,7 +26,7 @@ class ErasureLog:
     """Fills `ports.ErasureFile`. A file that anything else has deleted or changed is written again from memory."""
 
     def __init__(self, folder: Path) -> None:
-        self._path = folder / FILE_NAME
+        self._path = folder / ERASURES
         self._unsynced: list[tuple[bytes, Callable[[], object]]] = []
         self._news = asyncio.Event()
         self._left: tuple[int, ...] | None = self._version()  # as this process last left it, or None if it is damaged

@@ -141,12 +141,19 @@ def open_store(settings: RecordSettings) -> Store:
 
 
 @asynccontextmanager
-async def open_registry(fleet: Fleet) -> AsyncIterator[Registry]:
-    """For an operator's command."""
-    store = open_store(fleet.records)
+async def opened(settings: RecordSettings) -> AsyncIterator[Store]:
+    store = open_store(settings)
     try:
-        yield Registry(store, fleet)
-    except StoreError as error:
-        raise UserError(f"the record store does not answer, so run this again: {store.name}: {error}") from None
+        yield store
     finally:
         await store.close()
+
+
+@asynccontextmanager
+async def open_registry(fleet: Fleet) -> AsyncIterator[Registry]:
+    """For an operator's command."""
+    async with opened(fleet.records) as store:
+        try:
+            yield Registry(store, fleet)
+        except StoreError as error:
+            raise UserError(f"the record store does not answer, so run this again: {store.name}: {error}") from None

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from draftcell.ports import Clock, ErasureWrite, Reading, Records, RecordsAndErasures, StoredErasures
 from draftcell.protocol.erasures import SUM_BYTES
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, LATE_S
+from draftcell.sessions.converted import erasures_in_record
 from draftcell.sessions.erasures import Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
@@ -33,6 +34,7 @@ class ErasureStore(Records):
         self._phase = phase
         self._held: list[Held] = []
         self._sums: bytes | None = None  # the store's, until it has been found to agree or has refused a write
+        self._last_sums = b""
         self._listed: set[bytes] = set()  # sums whose parts have been read, in case a key was deleted by hand
         self._busy = False
         self._retry_at = self._put_back_at = clock.time()
@@ -40,7 +42,9 @@ class ErasureStore(Records):
 
     def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
         def answered(reading: Reading) -> None:
+            self._erasures.add(erasures_in_record(cell, reading.value))
             now, self._sums = self._clock.time(), reading.erasure_sums
+            self._last_sums = self._sums
             self._held.append(Held(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
             self.tick(now)
 
@@ -64,6 +68,10 @@ class ErasureStore(Records):
         if not self._busy and now >= self._retry_at and (parts := self._next_parts(now)):
             self._busy, parts = True, from_part(parts, self._phase)[:PARTS_A_READ]
             self._store.read_erasures(parts, partial(self._compare, parts), self._failed)
+
+    def agrees(self, part: int) -> bool:
+        """At the last reading, the store had all of that part that this server has now."""
+        return part not in self._erasures.differing(self._last_sums)
 
     def _unread(self, sums: bytes) -> list[int]:
         if lacking := self._erasures.lacking(sums):

@@ -42,7 +42,6 @@ class Composer:
         """The session, if it is this phone's. One that an earlier model made is nobody's, however it got here."""
         session = self._table.get(session_id)
         if session is None or session.head.phone != phone:
-            self._table.archive.confirm_absent(session_id)
             return None
         return None if self._generation and self.session_id(phone, session.head.request) != session_id else session
 

@@ -80,9 +80,9 @@ class Migrations:
             del self._migrations[migration.number]
 
     def answered(self, fetched: Fetched) -> Migration | None:
-        """The migration, if this answer settles it. Servers of the last release also give answers that do not."""
+        """The migration, if this answer settles it."""
         migration = self._migrations.get(fetched.migration)
-        if migration is None or not fetched.final:
+        if migration is None:
             return None
         if (migration.resume.session, migration.connection.phone) != (fetched.session, fetched.phone):
             return None
@@ -97,14 +97,14 @@ class Migrations:
         return session.begins_with(resume.position, resume.text_hash) and _overrules(resume, piece, session, seat)
 
     def news(self, resume: Resume, piece: Piece, seat: Seat | None) -> Piece | None:
-        """What to merge of the old cell's copy. `seat` is the phone's, here."""
+        """The old cell's copy, if it should take the place of this cell's. `seat` is the phone's, here."""
         session = self._context.copy.table.get(resume.session)
         if session is None or not session.contradicts(piece):
-            return piece
+            return piece if session is None or len(piece.tokens) > len(session.tokens) * TOKEN_BYTES else None
         theirs = _overrules(resume, piece, session, seat)
         kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
-        self._context.differed(session.id, f"cell {resume.from_cell}; {kept}")
-        return replace(piece, overrules=True) if theirs else None
+        self._context.differed(f"cell {resume.from_cell}", session.id, kept)
+        return piece if theirs else None
 
     def overdue(self, now: float) -> list[Migration]:
         late = [migration for migration in self._migrations.values() if now > migration.until]

@@ -7,7 +7,7 @@ from math import inf
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import prefill_s
-from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, full
+from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
@@ -17,7 +17,7 @@ from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
-from draftcell.protocol.peer import Fetched, Head, Piece
+from draftcell.protocol.peer import Fetched, Head
 from draftcell.protocol.phone import (
     MISSING_TEXT,
     Alive,
@@ -31,8 +31,9 @@ from draftcell.protocol.phone import (
     Resume,
     encode,
 )
+from draftcell.replication.catch_up import Adopted
 from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
-from draftcell.sessions.table import Erasures, Session, owner
+from draftcell.sessions.session import Session
 
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
@@ -157,8 +158,12 @@ class SessionManager:
             self._free_silent(seat, now)
         return seat is not None
 
-    def adopted(self, pieces: list[Piece], now: float) -> None:
-        for session in filter(None, (self._table.get(piece.session) for piece in pieces)):
+    def adopted(self, adopted: Adopted, now: float) -> None:
+        for session in adopted.replaced:
+            seat = self._seats.by_phone.get(session.head.phone)
+            if seat is not None and (seat.session is session or session.id in self._scheduler.placement.seats):
+                self._free(seat, now)  # with the drafts and the cache of the other text
+        for session in filter(None, (self._table.get(piece.session) for piece in adopted.pieces)):
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
                 self._scheduler.start(seat, now, 0.0)
@@ -175,11 +180,12 @@ class SessionManager:
                 self._scheduler.touch(seat.session)
         self.flush()
 
-    def erasing(self, erasures: Erasures, now: float) -> None:
+    def erasing(self, now: float) -> None:
+        """Erased sessions are about to be dropped, so stop serving them, and write whatever is waiting."""
         self._deferred |= self._vetting.asks  # they may quote what is erased, so they are composed again
         self._vetting.asks.clear()
         for seat in list(self._seats.by_phone.values()):
-            if seat.session is not None and seat.session.touched < erasures.get(owner(seat.phone), 0):
+            if seat.session is not None and self._table.erased(seat.phone, seat.session):
                 if seat.connection is not None and (seat.running or seat.state is STARTING):
                     self._scheduler.outbox.post(seat.connection, Error(seat.ticket, "unknown_session", ERASED))
                 self._free(seat, now)
@@ -199,32 +205,34 @@ class SessionManager:
             return
         connection, resume = migration.connection, migration.resume
         seat = self._seats.by_phone.get(connection.phone)
-        guessing = answer.piece and self._migrations.guesses(resume, answer.piece, seat)
+        theirs, table = answer.piece, self._table
+        if theirs is not None and table.erased(connection.phone, theirs):
+            theirs = None
+        guessing = theirs and self._migrations.guesses(resume, theirs, seat)
         if guessing and not self._contests.current(connection, resume.session):
             self._send(connection, Refuse(resume.ticket, int(PHONE_TRIP_S * 1000), MAYBE_LATE))
             return
-        piece = answer.piece and self._migrations.news(resume, answer.piece, seat)
-        if piece is not None and not self._table.erased(connection.phone, self._table.clock):
-            if piece.overrules and seat is not None:
-                self._free(seat, now)  # with the drafts and the cache of the other text
-            piece.touched = self._table.clock
-            self._table.merge(piece)
+        if piece := theirs and self._migrations.news(resume, theirs, seat):
+            ours = table.get(resume.session)
+            replaced = [ours] if ours is not None and ours.contradicts(piece) else []
+            piece.touched, piece.rank = table.clock, self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))
+            table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
-            self.adopted([piece], now)
-        if piece is not None and (session := self._table.get(resume.session)) is not None:
+            self.adopted(Adopted([piece], replaced), now)
+        if theirs is not None and (session := table.get(resume.session)) is not None:
             connection.account.moved_in(session, now)
-        self._resume(connection, resume, now, gone_there=answer.piece is None)
+        self._resume(connection, resume, now, gone_there=theirs is None)
 
     def _inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
         self.inherited = True
-        clock, seats = self._table.clock, self._seats
+        age_s, seats = self._table.age_s, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
-        recent = self._table.recent(clock - int(SEAT_KEPT_S))
+        recent = self._table.recent(int(SEAT_KEPT_S))
         left_out: dict[str, bytes] = {}
-        for session in sorted(recent, key=lambda session: (bool(session.finish), -session.touched)):
+        for session in sorted(recent, key=lambda session: (bool(session.finish), age_s(session.touched))):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
-            long_over = session.finish and session.touched < clock - LIVE_S
+            long_over = session.finish and age_s(session.touched) > LIVE_S
             most_seats = self._reserves.most_seats if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
             if session.head.phone not in seats.by_phone:
                 if len(seats) < most_seats:
@@ -271,11 +279,9 @@ class SessionManager:
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
         moved = isinstance(message, Resume) and self._migrations.origin(message) is not None
-        adds_text = moved or isinstance(message, Ask)
-        if not self.open or now < connection.account.answer_at or connection.account.vetting:
+        ready = self.open and not self._scheduler.primary.ageing.closing
+        if not ready or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
-        elif adds_text and self._table.erased(connection.phone, self._table.clock):
-            self._refuse(connection, message.ticket, (RETRY_S, "this phone's sessions are being erased"), now)
         elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
@@ -423,6 +429,7 @@ class SessionManager:
         connection.account.seated(session, resume.position, new, now)
         seats.end_request(seat)  # which another link may have announced
         self._scheduler.meter.phones[seat.number] = seat.phone
+        session.rank = self._scheduler.primary.next_rank(session.rank)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
         seats.came_back(seat)
         self.starts.begin(seat, start, now)

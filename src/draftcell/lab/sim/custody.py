@@ -13,15 +13,15 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterable
 
-from draftcell.lab.sim.disk import CellContents, Contents
+from draftcell.lab.sim.disk import CellContents, Contents, logged
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
+from draftcell.protocol.peer import Piece
 from draftcell.protocol.phone import Ack, Admit, Hello
-from draftcell.replication.log_format import entries
 from draftcell.sessions.table import TOKEN_TYPE
 
 AUDIT_S = 0.5
@@ -168,8 +168,7 @@ class Custody:
 def texts_in(contents: CellContents) -> Texts:
     """The log is in the order of the changes, so a piece that differs from the text before it has replaced that."""
     texts: Texts = {}
-    logged = (piece for body in contents.entries for piece in entries.decode(body).pieces)
-    for piece in (*contents.archived.values(), *logged):
+    for piece in (*contents.archived.values(), *logged(contents.entries, Piece)):
         text = texts.get(piece.session) if piece.head is None else texts.setdefault(piece.session, [])
         if text is not None and piece.start <= len(text):
             tokens = array(TOKEN_TYPE, piece.tokens).tolist()

@@ -1,15 +1,24 @@
 """A data folder that keeps only what was synced."""
 
-from collections import Counter
 from collections.abc import Callable, Collection
 from functools import partial
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, TypeVar
 
 from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.world import Callback, Process, World
-from draftcell.ports import ArchiveChange, Compaction, Listing, Stored
+from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
 from draftcell.protocol.peer import Piece, encode
-from draftcell.sessions.table import TOKEN_BYTES, owner
+from draftcell.replication import log_format
+from draftcell.sessions.archive import Archive
+from draftcell.sessions.lines import expired, line_of
+from draftcell.sessions.session import version_of
+from draftcell.sessions.table import owner
+
+T = TypeVar("T")
+
+
+def logged(entries: list[bytes], kind: type[T]) -> list[T]:
+    return [entry for entry in map(log_format.decode, entries) if isinstance(entry, kind)]
 
 
 class CellContents:
@@ -33,37 +42,31 @@ class CellContents:
         return other
 
     def change(self, change: ArchiveChange) -> None:
-        for session, _ in change.removed:
+        for session in change.removed:
             self.archived.pop(session, None)
-        kept_since = change.mark - change.mark % change.span_s
-        self.archived = {session: piece for session, piece in self.archived.items() if piece.touched >= kept_since}
+        rows = () if change.clear else self.archived.items()
+        self.archived = {session: piece for session, piece in rows if not expired(piece.touched, change.marks)}
         self.archived |= {piece.session: piece for piece in change.added}
 
     def find(self, session: bytes) -> Piece | None:
         return self.archived.get(session)
 
-    def confirm_absent(self, session: bytes) -> None:
-        """A dict hides nothing."""
+    def totals(self) -> Totals:
+        counted = Archive(None)
+        for piece in self.archived.values():
+            counted.add(piece, version_of(piece))
+        return counted.totals
 
-    def listing(self, seconds: Collection[int]) -> Listing:
-        return {piece.session: (len(piece.tokens) // TOKEN_BYTES, piece.touched) for piece in self.touched_in(seconds)}
-
-    def touched_in(self, seconds: Collection[int]) -> list[Piece]:
-        wanted = set(seconds)
+    def touched_in(self, stamps: Collection[int]) -> list[Piece]:
+        wanted = set(stamps)
         return [piece for piece in self.archived.values() if piece.touched in wanted]
 
-    def report_missing(self, second: int) -> None:
-        raise AssertionError(f"a sound archive is said to lack a session of second {second}")
-
-    def miscounted(self, counts: dict[int, int], since: int) -> list[int]:
-        found = Counter(piece.touched for piece in self.archived.values() if piece.touched >= since)
-        return list(dict(counts.items() ^ found.items()))
-
-    def owned_by(self, name: bytes, /) -> list[Piece]:
-        return [piece for piece in self.archived.values() if piece.head and owner(piece.head.phone) == name]
+    def owned_by(self, owners: Collection[bytes], /) -> list[Piece]:
+        return [piece for piece in self.archived.values() if piece.head and owner(piece.head.phone) in owners]
 
     def latest(self, since: int, most: int) -> list[Piece]:
-        recent = sorted((p for p in self.archived.values() if p.touched >= since), key=lambda piece: piece.touched)
+        in_line = (piece for piece in self.archived.values() if line_of(piece.touched) == line_of(since))
+        recent = sorted((piece for piece in in_line if piece.touched >= since), key=lambda piece: piece.touched)
         last = {piece.head.phone: piece for piece in recent if piece.head}
         return sorted(last.values(), key=lambda piece: -piece.touched)[:most]
 
@@ -74,7 +77,7 @@ ERASURES = -1  # their file is kept in the place of a cell, so backups and wipes
 
 class Write(NamedTuple):
     cell: int
-    entry: bytes
+    entries: list[bytes]
     compaction: Compaction | None
     done: Callback
 
@@ -85,7 +88,7 @@ class Folder:
     def __init__(self, world: World, sync_s: float) -> None:
         self.contents: Contents = {}
         self.sync_s = sync_s
-        self.on_synced: Callable[[int, bytes, list[Piece]], object] | None = None  # an entry, and what it archived
+        self.on_synced: Callable[[int, list[bytes], list[Piece]], object] | None = None  # and what it archived
         self._world = world
         self._process = Process(world)
         self._stuck = 0
@@ -126,17 +129,17 @@ class Folder:
         return self.contents[ERASURES].erasures if ERASURES in self.contents else b""
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
-        self.append(ERASURES, packed, done)
+        self.append(ERASURES, [packed], done)
 
     def archive(self, cell: int) -> CellContents:
         return self.contents.setdefault(cell, CellContents())
 
-    def append(self, cell: int, entry: bytes, done: Callback) -> None:
-        self._queued.append(Write(cell, entry, None, done))
+    def append(self, cell: int, entries: list[bytes], done: Callback) -> None:
+        self._queued.append(Write(cell, entries, None, done))
         self._start()
 
-    def compact(self, cell: int, compaction: Compaction, done: Callback) -> None:
-        self._queued.append(Write(cell, compaction.entry, compaction, done))
+    def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callback) -> None:
+        self._queued.append(Write(cell, entries, compaction, done))
         self._start()
 
     def sweep(self, older_than_s: float, done: Callback) -> None:
@@ -161,7 +164,7 @@ class Folder:
     def _land(self, write: Write) -> None:
         contents, compaction = self.contents.get(write.cell) or self.archive(write.cell), write.compaction
         if write.cell == ERASURES:
-            contents.erasures += write.entry
+            contents.erasures += write.entries[0]
             return
         if compaction is not None:
             contents.change(compaction.archive)
@@ -169,6 +172,6 @@ class Folder:
                 contents.logs.append([])
             if compaction.trim:
                 del contents.logs[:-1]
-        contents.logs[-1].append(write.entry)
+        contents.logs[-1].extend(write.entries)
         if self.on_synced is not None:
-            self.on_synced(write.cell, write.entry, compaction.archive.added if compaction else [])
+            self.on_synced(write.cell, write.entries, compaction.archive.added if compaction else [])

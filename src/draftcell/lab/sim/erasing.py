@@ -1,13 +1,13 @@
-"""`draftcell erase` in virtual time: the command's own rounds, against each server's own part."""
+"""`draftcell erase` in virtual time: the store first, and then each server's own part."""
 
 from collections.abc import Callable, Iterator
 
-from draftcell.cell.erasure import Erasing
-from draftcell.cell.erasure_rounds import ErasureRounds
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
-from draftcell.protocol.admin import ERASE_WITHIN_S, Erasure
+from draftcell.protocol.admin import ERASE_WITHIN_S
+from draftcell.server.purges import erasing
+from draftcell.sessions.erasures import ID_BYTES, owner, writes
 
 STEP_S = 0.02
 RETRY_S = 0.5
@@ -25,8 +25,8 @@ class EraseCommand:
         self._say = say
         self._phone = str(phone)
         self._judged = trial.erasures.begin(self._phone)
-        names, cells = [server.name for server in trial.fleet.servers], [cell.id for cell in trial.fleet.cells]
-        self._rounds = ErasureRounds(self._phone, names, cells)
+        self._packed = owner(self._phone) + trial.world.rng.getrandbits(63).to_bytes(ID_BYTES)
+        self._left = [trial.machines[server.name] for server in trial.fleet.servers]
         self._step(self._run())
 
     def _step(self, steps: Steps) -> None:
@@ -34,38 +34,32 @@ class EraseCommand:
             self._trial.world.after(STEP_S, lambda: self._step(steps))
 
     def _run(self) -> Steps:
-        trial, rounds = self._trial, self._rounds
-        until_s = trial.now_s + TIMEOUT_S
-        while trial.now_s < until_s:
-            names, erasure = rounds.begin()
-            calls = [self._call(trial.machines[name], erasure) for name in names]
+        until_s, recorded = self._trial.now_s + TIMEOUT_S, False
+        while self._trial.now_s < until_s:
+            recorded = recorded or self._record()
+            calls = list(map(self._call, self._left))
             while calls := [call for call in calls if next(call, True) is None]:
                 yield
-            if not (rounds.has_news or rounds.problems):
+            if recorded and not self._left:
                 self._say(f"* phone {self._phone} is erased")
                 self._judged.end(True)
                 self._custody.erased(self._judged)
                 return
-            if not rounds.has_news:
-                yield from [None] * int(RETRY_S / STEP_S)
+            yield from [None] * int(RETRY_S / STEP_S)
         self._judged.end(False)
 
-    def _call(self, machine: Machine, erasure: Erasure) -> Steps:
-        process, until_s = machine.process, self._trial.now_s + 2 * ERASE_WITHIN_S
-        serving = self._serve(machine, erasure)
+    def _record(self) -> bool:
+        store, parts = self._trial.store, [self._packed[0]]
+        steps = writes(parts, store.erasures(parts), self._packed)
+        return not store.outages[None] and all(map(store.write_erasures, steps))
+
+    def _call(self, machine: Machine) -> Steps:
+        """Servers hear at different moments, so a rider can move or ask in between."""
+        yield from [None] * self._trial.world.rng.choice((0, 1, 2, 20))
+        process, until_s, done = machine.process, self._trial.now_s + ERASE_WITHIN_S, None
         while process.alive and self._trial.now_s < until_s:
-            if not process.paused and next(serving, True) is not None:
+            if not process.paused and (done := done or erasing(machine.node, self._packed))():
+                self._judged.heard(machine)
+                self._left.remove(machine)
                 return
             yield
-        self._rounds.failed(machine.name, f"{machine} does not answer")
-
-    def _serve(self, machine: Machine, erasure: Erasure) -> Steps:
-        erasing, copies = Erasing(machine.node, erasure), machine.node.copies
-        while erasing.unconfirmed:
-            yield
-        purge = copies.purge()
-        while copies.purges_done < purge:
-            yield
-        if not erasing.left and erasing.before.keys() >= machine.node.cells.keys():
-            self._judged.heard(machine)
-        self._rounds.answered(machine.name, erasing.answer)

@@ -16,6 +16,7 @@ from itertools import product
 import msgspec
 
 from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.disk import logged
 from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.findings import Harm, TextError
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
@@ -37,7 +38,7 @@ from draftcell.protocol.phone import (
     session_id,
     to_phone,
 )
-from draftcell.replication.log_format import entries
+from draftcell.replication.log_format import Standing
 from draftcell.sessions.table import TOKEN_BYTES
 
 LEAST_COPIES = 2
@@ -95,12 +96,11 @@ class Watch:
         machine.tap = partial(self._overheard, machine)
         machine.folder.on_synced = partial(self._synced, machine)
 
-    def _synced(self, machine: Machine, cell: int, body: bytes, archived: list[Piece]) -> None:
+    def _synced(self, machine: Machine, cell: int, bodies: list[bytes], archived: list[Piece]) -> None:
         on_disk, ever = self._disk(machine, cell), self._ever_synced[cell][machine.name]
-        entry = entries.decode(body)
-        _extend(on_disk, pieces := archived + entry.pieces)
+        _extend(on_disk, pieces := archived + logged(bodies, Piece))
         self._served.synced(machine, cell)
-        if not entry.whole:
+        if not logged(bodies[:1], Standing)[0].whole:
             machine.folder.archive(cell).memory = Memory()
         for piece in pieces:
             if (length := on_disk.get(piece.session, -1)) > ever.get(piece.session, -1):
@@ -216,7 +216,7 @@ class Watch:
             each for each in self._cluster.machines.values() if each.process.alive or each not in self._given_up
         )
         logs = (held.entries for each in machines if (held := each.folder.contents.get(cell)))
-        return filter(None, (entries.decode(body).record for log in logs for body in log))
+        return filter(None, (entry.record for log in logs for entry in logged(log, Standing)))
 
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
         """The members that lack these tokens, if that is more than the record allows."""
@@ -247,8 +247,7 @@ def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
     lengths: Lengths = {}
     if (contents := machine.folder.contents.get(cell)) is not None:
         _extend(lengths, contents.archived.values())
-        for body in contents.entries:
-            _extend(lengths, entries.decode(body).pieces)
+        _extend(lengths, logged(contents.entries, Piece))
     return lengths
 
 

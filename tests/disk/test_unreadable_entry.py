@@ -3,15 +3,14 @@
 import asyncio
 
 import pytest
-from folders import RECORD, everything, fill, opened, piece, take
+from folders import everything, fill, opened, piece, take
 
 from draftcell.protocol.peer import encode
-from draftcell.replication.log_format import Entry
 
 BEFORE, BESIDE, AFTER = (piece(number, stop=5) for number in range(3))
 UNREADABLE = {
-    "an unknown block": encode(Entry(RECORD, True, 0, 0, [piece(9, prefix=("<private>",)), BESIDE], {}, None)),
-    "no entry": encode(["<private>"]),
+    "an unknown block": [encode(piece(9, prefix=("<private>",))), encode(BESIDE)],
+    "no entry": [encode(["<private>"])],
 }
 
 

@@ -6,7 +6,7 @@ import re
 from itertools import cycle
 
 import pytest
-from folders import LENGTH, RECORD, everything, files_bytes, fill, opened, piece, reopened, swept, synced, take
+from folders import LENGTH, RECORD, everything, expire, files_bytes, fill, opened, piece, reopened, swept, synced, take
 from msgspec.structs import replace
 
 from draftcell.lab.sim.disk import Folder
@@ -15,7 +15,8 @@ from draftcell.ports import Stored
 from draftcell.replication import session_log
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.archive import SUM_MODULUS, checksum
-from draftcell.sessions.running_hash import hash_of
+from draftcell.sessions.erasures import Erasures
+from draftcell.sessions.session import version_of
 from draftcell.sessions.table import TOKEN_BYTES, owner
 
 RETENTION_S, SPAN_S = 45, 3
@@ -37,22 +38,27 @@ class Riders:
         self.numbers = {}
         self.seats = []
         self.opened = 0
+        self.erasures = Erasures()
 
     def part(self, number, start, stop, touched):
         phone, padding = f"phone {number % 5}", "." * (number * 977 % 6000 if number % 4 == 0 else 0)
         prefix = ("<system>", f"<turn of {phone}>", "<system>")[: number % 4]
-        return piece(number, start, stop, touched, phone, f"<prompt {number}>{padding}<prompt {number}>", prefix)
+        part = piece(number, start, stop, touched, phone, f"<prompt {number}>{padding}<prompt {number}>", prefix)
+        return replace(part, named=self.erasures.named(phone))
 
     def step(self, copy):
         rng, table, chance = self.rng, copy.table, self.rng.random()
         if chance < 0.25:
-            table.clock += 1
-            table.expire((table.clock - RETENTION_S) // SPAN_S * SPAN_S)
-            self.expected = {name: each for name, each in self.expected.items() if each.touched >= table.mark}
+            table.follow(table.clock + 1)
+            expire(copy, (table.clock - RETENTION_S) // SPAN_S * SPAN_S)
+            self.expected = {
+                name: each for name, each in self.expected.items() if each.touched >= table.marks.get(0, 0)
+            }
             copy.save([])
         elif chance < 0.26:
-            phone, table.clock = f"phone {rng.randrange(5)}", table.clock + 1
-            copy.erase({owner(phone): table.clock})
+            phone = f"phone {rng.randrange(5)}"
+            self.erasures.add(owner(phone) + rng.getrandbits(62).to_bytes(8))
+            copy.erase({owner(phone)})
             self.expected = {name: each for name, each in self.expected.items() if each.head.phone != phone}
             copy.save([])
         elif chance < 0.5 or not self.expected:
@@ -83,21 +89,17 @@ class Riders:
         assert everything(copy) == expected
         assert len(table) == len(expected)
         for name, each in expected.items():
-            sums[each.touched] = (sums.get(each.touched, 0) + checksum(name, len(each.tokens) // 4)) % SUM_MODULUS
+            sums[each.touched] = (sums.get(each.touched, 0) + checksum(name, version_of(each))) % SUM_MODULUS
         assert table.sums() == sums
-        text_sums = dict.fromkeys(sums, 0)
-        for name, each in expected.items():
-            text_sums[each.touched] = (text_sums[each.touched] + checksum(name, hash_of(each.tokens))) % SUM_MODULUS
-        assert table.text_sums() == text_sums
         for name in self.rng.sample(list(self.numbers), min(5, len(self.numbers))):
             assert ((session := table.get(name)) and session.piece(0)) == expected.get(name)
         recent = {each.head.phone for each in expected.values() if each.touched >= table.clock - 5}
-        assert {session.head.phone for session in table.recent(table.clock - 5)} == recent
+        assert {session.head.phone for session in table.recent(5)} == recent
 
     def check_listings(self, copy):
         seconds = range(copy.table.clock + 1)
-        listed = {name: (s, length) for s in seconds for name, (length, _) in copy.table.listing([s]).items()}
-        assert listed == {name: (s, length) for name, (length, s) in copy.table.listing(seconds).items()}
+        listed = {each.id: (s, len(each.tokens)) for s in seconds for each in copy.table.touched_in([s])}
+        assert listed == {each.id: (each.touched, len(each.tokens)) for each in copy.table.touched_in(seconds)}
         assert listed == {name: (each.touched, len(each.tokens) // 4) for name, each in self.expected.items()}
 
     def check_text(self, data):
@@ -111,14 +113,13 @@ class Riders:
 @pytest.mark.parametrize("length", [5, LENGTH])
 def test_a_reply_that_was_overruled_stays_so_after_a_restart(archived, length, small_steps, tmp_path):
     stale, others = piece(1), [piece(number) for number in range(2, 40 if archived else 2)]
-    shown = replace(piece(1, 0, length), tokens=bytes(length * TOKEN_BYTES))
+    shown = replace(piece(1, 0, length), tokens=bytes(length * TOKEN_BYTES), rank=(1, 1))
     fill(tmp_path, [stale, *others], at_once=1)
 
     async def overrule():
         async with opened(tmp_path) as (_, copy):
             assert (stale.session not in copy.table.sessions) == archived
-            assert not copy.table.merge(shown)
-            take(copy, replace(shown, overrules=True))
+            take(copy, shown)
 
     asyncio.run(overrule())
     assert reopened(tmp_path) == {each.session: each for each in (shown, *others)}
@@ -130,7 +131,7 @@ def test_a_reply_that_was_overruled_stays_so_after_a_restart(archived, length, s
 def test_a_copy_survives_a_crash_after_any_write_of_a_simulated_disk(seed, small_steps):
     world, riders = World(seed), Riders(seed)
     folder = Folder(world, 0.001)
-    copy = SessionLog(0, folder, world, Stored([]), RETENTION_S)
+    copy = SessionLog(0, folder, world, Stored([]), RETENTION_S, riders.erasures)
     copy.record, copy.whole = RECORD, True
     copy.save([])
     for _ in range(400):
@@ -142,7 +143,7 @@ def test_a_copy_survives_a_crash_after_any_write_of_a_simulated_disk(seed, small
                 world.run_to(world.now + 0.0005)
             if riders.rng.random() < 0.3:
                 folder.crash()
-                copy, riders.seats = SessionLog(0, folder, world, folder.load()[0], RETENTION_S), []
+                copy, riders.seats = SessionLog(0, folder, world, folder.load()[0], RETENTION_S, riders.erasures), []
                 assert (copy.record, copy.whole) == (RECORD, True)
                 riders.check(copy)
                 riders.check_listings(copy)
@@ -154,7 +155,7 @@ def test_a_real_folder_holds_the_same_and_no_file_holds_any_other_text(tmp_path,
 
     async def run():
         for _ in range(4):
-            async with opened(tmp_path, RETENTION_S) as (folder, copy):
+            async with opened(tmp_path, RETENTION_S, erasures=riders.erasures) as (folder, copy):
                 riders.seats = []
                 riders.check(copy)
                 for step in range(1, 201):
@@ -167,7 +168,7 @@ def test_a_real_folder_holds_the_same_and_no_file_holds_any_other_text(tmp_path,
                         await swept(folder)
                         riders.check_listings(copy)
                         riders.check_text(files_bytes(tmp_path))
-        assert copy.table.mark > RETENTION_S
+        assert copy.table.marks[0] > RETENTION_S
 
     asyncio.run(run())
 
@@ -247,7 +248,8 @@ def test_no_write_is_large_and_no_prompt_is_logged_again_before_the_log_has_grow
     world, sizes, prompts = World(1), [], []
     folder = Folder(world, 0.001)
 
-    def note(_, entry, archived):
+    def note(_, entries, archived):
+        entry = b"".join(entries)
         sizes.append(len(entry) + 16_000 * len(archived))
         prompts.append(entry.count(b"<prompt>"))
 
@@ -259,3 +261,18 @@ def test_no_write_is_large_and_no_prompt_is_logged_again_before_the_log_has_grow
             world.run_to(world.now + 0.01)
     assert max(sizes) < 2.1 * session_log.COMPACT_AT_BYTES
     assert sum(prompts) < 3 * 500
+
+
+def test_a_session_that_expires_and_comes_again_in_one_write_survives_a_restart():
+    world = World(1)
+    folder = Folder(world, 0.001)
+    copy = SessionLog(0, folder, world, Stored([]), RETENTION_S)
+    take(copy, piece(1, stop=3, touched=1))
+    copy.erase([])  # a compaction is under way, so the next write only appends
+    copy.table.meet({0: (9, 2)})
+    take(copy, again := piece(1, stop=5, touched=9))
+    written = copy.written
+    copy.on_synced = lambda: copy.synced == written and logs.append(folder.load()[0])
+    logs = []
+    world.run_to(world.now + 1)
+    assert everything(SessionLog(0, Folder(world, 0.001), world, logs[0], RETENTION_S)) == {again.session: again}

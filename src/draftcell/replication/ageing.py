@@ -1,0 +1,80 @@
+"""A primary's part in expiry: it alone begins lines, counts seconds and raises marks (`sessions.lines`).
+
+Each of those that can expire a session waits for a write to be confirmed, so a deposed primary expires nothing.
+"""
+
+from functools import partial
+from typing import TYPE_CHECKING
+
+from draftcell.protocol.peer import Lines
+from draftcell.replication.context import Context
+from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.sessions import lines
+
+if TYPE_CHECKING:
+    from draftcell.replication.primary import Primary
+
+
+class Ageing:
+    """Owns the timing of the cell's seconds."""
+
+    def __init__(self, context: Context, primary: "Primary") -> None:
+        self.closing = False  # it knows of sessions that are too old to serve, and is about to drop them
+        self._context = context
+        self._primary = primary
+        self._table = primary.table
+        self._second_at = context.clock.time()  # when the clocks last moved
+        self._second_seq = 0  # the first write that says so
+
+    def skip(self, now: float, elapsed_s: float) -> None:
+        """The cell was not served in that time."""
+        self._second_at = min(self._second_at + elapsed_s, now)
+
+    def served(self, now: float) -> None:
+        """The clocks run one second ahead of what is confirmed at most."""
+        primary, table = self._primary, self._table
+        if now < self._second_at + 1 or primary.released < self._second_seq:
+            return
+        self._second_at = max(self._second_at + 1, now - HEARTBEAT_S)
+        ticked = lines.ticked(table.lines, table.line, primary.retention_s)
+        if (mark := ticked[table.line][1]) > table.marks.get(table.line, 0):
+            primary.occupant.touch_seated(lines.stamp_of(table.line, mark))
+        self._take(ticked)
+        self._second_seq = primary.seq + 1
+        self.close_others()
+
+    def meet(self, theirs: Lines) -> None:
+        """Take another copy's clocks and marks."""
+        if theirs.get(self._table.line, lines.UNKNOWN)[1] == lines.CLOSED:
+            self._restamp()
+        self._take(theirs)
+        self.close_others()
+
+    def close_others(self) -> None:
+        table = self._table
+        if not self.closing and (closed := lines.closing(table.lines, table.clock, self._primary.retention_s)):
+            self.closing = True
+            self._primary.write([], partial(self._close, closed))
+
+    def _close(self, closed: Lines) -> None:
+        self._take(closed)
+        self.closing = False
+        self.close_others()
+
+    def _take(self, news: Lines) -> None:
+        """A write's marks apply before its pieces, so a session that was touched in time is written first."""
+        if rising := any(mark > self._table.marks.get(line, 0) for line, (_, mark) in news.items()):
+            self._primary.occupant.flush()
+        self._table.meet(news)
+        if rising and self._primary.occupant.open:
+            self._primary.write([])
+
+    def _restamp(self) -> None:
+        """Another history has closed this line. It knew nothing of what was served here since, so all of that stays."""
+        primary, table = self._primary, self._table
+        self._context.log("met a copy from a history that had closed this line, so every session's age starts again")
+        primary.occupant.flush()
+        primary.begin_line()
+        for sessions in table.walk():
+            moving = [session for session in sessions if session.touched != table.clock]
+            primary.write([table.touch(session) for session in moving])

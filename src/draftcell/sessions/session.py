@@ -1,0 +1,90 @@
+"""One copy of one session, and the pieces in which it passes between servers."""
+
+from array import array
+
+from msgspec import Struct
+
+from draftcell.protocol.peer import Head, Origin, Piece, Rank, Version
+from draftcell.protocol.phone import Finish
+from draftcell.sessions.converted import UNRANKED
+from draftcell.sessions.running_hash import EMPTY, hash_of
+
+TOKEN_TYPE = "I"
+TOKEN_BYTES = 4
+
+
+def version_of(piece: Piece) -> Version:
+    """Of the copy that the piece was cut from."""
+    length = piece.start + len(piece.tokens) // TOKEN_BYTES
+    return Version(piece.touched, piece.rank, length, hash_of(piece.tokens, piece.before))
+
+
+class Session(Struct, weakref=True):
+    """One request, its owner, and its reply so far."""
+
+    id: bytes
+    head: Head
+    tokens: "array[int]"  # it only grows. Another text gets a new array, since caches refer to the old.
+    finish: Finish
+    touched: int  # its stamp (`lines`)
+    rank: Rank = (0, 0)
+    named: bytes = b""  # see `erasures`
+    origin: Origin | None = None
+    archived: Version | None = None  # what the archive holds of it
+    hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
+
+    @property
+    def version(self) -> Version:
+        return Version(self.touched, self.rank, len(self.tokens), self.hash_at(len(self.tokens)))
+
+    def hash_at(self, position: int) -> int:
+        """The hash of the reply's first tokens. It runs on from the last answer, unless that was further along."""
+        start, before = self.hashed if self.hashed[0] <= position else (0, EMPTY)
+        if start == position:
+            return before
+        value = hash_of(self.tokens[start:position], before)
+        self.hashed = min(position, len(self.tokens)), value
+        return value
+
+    def piece(self, start: int) -> Piece:
+        """What a copy that has `start` tokens is missing."""
+        tokens, (position, before) = self.tokens[start:].tobytes(), self.hashed
+        if not start:
+            head, before = self.head, EMPTY
+        else:
+            head, before = None, before if position == start else self.hash_at(start)
+            self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
+        return Piece(
+            self.id, self.touched, start, tokens, self.finish, head, before, self.rank, self.named, self.origin
+        )
+
+    def begins_with(self, length: int, text_hash: int | None) -> bool:
+        """Whether that is the start of this reply. A phone that gives no hash is taken at its word."""
+        return length <= len(self.tokens) and text_hash in (None, self.hash_at(length))
+
+    def contradicts(self, piece: Piece) -> bool:
+        if piece.start > len(self.tokens):
+            return False
+        held = self.tokens[piece.start :].tobytes()
+        agrees = piece.tokens.startswith(held) or held.startswith(piece.tokens)
+        return not (agrees and self.begins_with(piece.start, piece.before))
+
+    def take(self, piece: Piece) -> bool:
+        """Keep the text of whichever copy wins. False if the piece's does, and cannot be made from the two."""
+        if not self._yields_to(piece):
+            return True
+        if not self.begins_with(piece.start, piece.before):
+            return False
+        if piece.tokens.startswith(held := self.tokens[piece.start :].tobytes()):
+            self.tokens.frombytes(piece.tokens[len(held) :])
+        else:
+            self.tokens, self.hashed = self.tokens[: piece.start] + array(TOKEN_TYPE, piece.tokens), (0, EMPTY)
+        self.finish, self.rank, self.named, self.origin = piece.finish, piece.rank, piece.named, piece.origin
+        return True
+
+    def _yields_to(self, piece: Piece) -> bool:
+        if self.origin and piece.origin and self.rank == piece.rank == UNRANKED:
+            ours, theirs = self.origin.progress, piece.origin.progress
+            if ours != theirs and self.contradicts(piece):
+                return theirs > ours
+        return version_of(piece).beats(self.version)
