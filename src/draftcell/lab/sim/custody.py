@@ -64,13 +64,13 @@ class Custody:
                 needed.add(cell)
         return needed
 
-    def write_off(self, *given_up: Machine) -> None:
+    def write_off(self, *given_up: Machine, only: bytes | None = None) -> None:
         """Excuse what no other disk holds as it was last acknowledged. An older copy would rightly expire sooner."""
         trial = self._trial
         for cell, debts in self._ledger.debts.items():
             copies = [each.folder.contents.get(cell) for each in trial.machines.values() if each not in given_up]
             holdings = [(copy.memory, texts_in(copy)) for copy in copies if copy]
-            for session, debt in list(debts.items()):
+            for session, debt in [item for item in debts.items() if only in (None, item[0])]:
                 if not any(memory.reaches(debt.slot) and debt.met_by(texts.get(session)) for memory, texts in holdings):
                     if self._ledger.kept(cell, session, trial.world.now) and session not in trial.erased:
                         trial.excused[Excuse.DESTROYED].add(session)

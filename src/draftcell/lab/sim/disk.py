@@ -1,5 +1,6 @@
 """A data folder that keeps only what was synced."""
 
+import random
 from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple, Self, TypeVar
@@ -28,6 +29,7 @@ class CellContents:
         self.logs: list[list[bytes]] = [[]]
         self.archived: dict[bytes, Piece] = {}
         self.erasures = b""  # only at `ERASURES`
+        self.intact = True
         self.memory = Memory()
 
     @property
@@ -37,9 +39,18 @@ class CellContents:
     def copy(self) -> Self:
         other = type(self)()
         other.logs, other.archived = [list(log) for log in self.logs], dict(self.archived)
-        other.memory = self.memory
+        other.memory, other.intact = self.memory, self.intact
         other.erasures = self.erasures
         return other
+
+    def lose_a_frame(self, rng: random.Random) -> bytes | None:
+        """As one bad bit does, most often at an end of the log. Returns the session that was hit, if any was."""
+        self.intact, log = False, rng.choice([log for log in self.logs if log])
+        if self.archived and rng.random() < 0.3:
+            return self.archived.pop(rng.choice(list(self.archived))).session
+        pieces = [at for at, entry in enumerate(log) if logged([entry], Piece)]
+        entry = log.pop(rng.choice((0, -1, rng.randrange(len(log)), *rng.choices(pieces or [0], k=2))))
+        return next((piece.session for piece in logged([entry], Piece)), None)
 
     def change(self, change: ArchiveChange) -> None:
         for session in change.removed:
@@ -123,7 +134,7 @@ class Folder:
         self._start()
 
     def load(self) -> dict[int, Stored]:
-        return {cell: Stored(contents.entries) for cell, contents in self.contents.items() if contents.entries}
+        return {cell: Stored(held.entries, held.intact) for cell, held in self.contents.items() if held.entries}
 
     def load_erasures(self) -> bytes:
         return self.contents[ERASURES].erasures if ERASURES in self.contents else b""
@@ -171,7 +182,7 @@ class Folder:
             if compaction.rotate:
                 contents.logs.append([])
             if compaction.trim:
-                del contents.logs[:-1]
+                contents.logs, contents.intact = contents.logs[-1:], True
         contents.logs[-1].extend(write.entries)
         if self.on_synced is not None:
             self.on_synced(write.cell, write.entries, compaction.archive.added if compaction else [])

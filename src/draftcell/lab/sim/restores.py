@@ -1,8 +1,8 @@
 """Long, quiet histories in which an operator restores and wipes what a storm would spare, even a reply's last copy.
 
 The fleet is founded again on blank disks, goes on from backups without its newest server, and meets disks of its own
-earlier lives. Dates are wrong, servers sleep through a cell's removal, and riders ask the same again of engines that
-waver. Each history favours a few kinds of step.
+earlier lives. Dates are wrong, bits flip, servers sleep through a cell's removal, and riders ask the same again of
+engines that waver. Each history favours a few kinds of step.
 """
 
 import random
@@ -85,7 +85,7 @@ class Restores:
         rng = self._rng
         steps = {self._wait: 4, self._back_up: 3, self._start_over: 4, self._old_disk: 3, self._start_all: 3}
         steps |= {self._power_cut: 1, self._stop: 2, self._old_store: 1, self._erase: 2, self._remove_cell: 1}
-        steps |= {self._found_again: 1}
+        steps |= {self._found_again: 1, self._bad_bits: 2}
         weights = [weight * rng.choice((0.2, 1, 1, 3)) for weight in steps.values()]
         if rng.random() < 0.4:
             for machine in self._machines:
@@ -149,6 +149,19 @@ class Restores:
         machine = self._any_server()
         self._kill(*(self._machines if self._rng.random() < 0.6 else [machine]))
         self._restore(self._any_backup(), machine)
+        self._start_all()
+
+    def _bad_bits(self) -> None:
+        """Every disk may be hit at once. Each then lacks one frame, and must still give all the rest."""
+        struck = self._rng.choice(([self._any_server()], self._machines))
+        self._kill(*self._rng.choice((struck, self._machines)))
+        self._leave()
+        for machine in struck:
+            for copy in (copy for copy in machine.folder.contents.values() if copy.entries):
+                session = copy.lose_a_frame(self._rng)
+                self._say(f"* {machine} loses a frame of {session.hex() if session else 'no session'}")
+                if session is not None:
+                    self._custody.write_off(*struck, only=session)
         self._start_all()
 
     def _old_store(self) -> None:
