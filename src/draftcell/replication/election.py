@@ -2,13 +2,16 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from math import inf
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.enquiry import Enquiry
-from draftcell.replication.timing import ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+
+NO_STORE = "the record store does not answer"
 
 
 class Election:
@@ -28,6 +31,8 @@ class Election:
         self._began_at = self._poll_at = context.clock.time()
         self._short_at = self._began_at  # when a recovery last lacked a server's answer, or the operator's word
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
+        self._unanswered_at: dict[str, float] = {}  # when each server was first asked since its last answer
+        self._log_at: dict[str, float] = {}  # by reason
         self._enquiry = Enquiry(context)
         self._current = False  # `stored` is from the latest read
         self._busy = False
@@ -55,6 +60,7 @@ class Election:
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
         if witness.poll >= int(self._began_at * 1000) and not self._enquiry.settles(sender.name, witness):
+            self._unanswered_at.pop(sender.name, None)
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
             self._decide(self._context.clock.time())
 
@@ -88,6 +94,7 @@ class Election:
         self._enquiry.ask(poll.outsiders, now)
         for name in dict.fromkeys(names):
             if name != context.me.name:
+                self._unanswered_at.setdefault(name, now)
                 context.send(name, PreVote(context.cell, int(now * 1000)))
         self._decide(now)
 
@@ -125,12 +132,24 @@ class Election:
             self._short_at = now
         if poll.stored is None and poll.gone is None:  # so the best placed still goes first once the operator asks
             self._short_at = now
-        verdict = decide(poll)
-        self.awaited = poll.awaited if verdict and not isinstance(verdict, Claim) else []
-        if isinstance(verdict, Claim):
+        if isinstance(verdict := decide(poll), Claim):
+            self.awaited = []
             self._claim(replace(verdict, era=stored.reading.era))
         else:
-            self._wait_for(self._refusal or verdict, now)
+            self._explain(poll, verdict, now)
+
+    def _explain(self, poll: Poll, reason: str, now: float) -> None:
+        """Answers grow too old for a claim while the store is slow. Only a server that ignores a question is silent."""
+        lapsed = {
+            member: witness
+            for name, (_, member, witness) in self._answers.items()
+            if member not in poll.answers and now < self._unanswered_at.get(name, now) + ABSENT_S
+        }
+        if lapsed:
+            verdict = decide(poll := replace(poll, answers=lapsed | poll.answers))
+            reason = "the record store or the other servers are slow" if isinstance(verdict, Claim) else verdict
+        self.awaited = poll.awaited if reason else []
+        self._wait_for(self._refusal or reason, now)
 
     def _claim(self, claim: Claim) -> None:
         def answered(landed: bool) -> None:
@@ -150,10 +169,16 @@ class Election:
         now = self._context.clock.time()
         self._busy = self._current = False
         self._poll_at = now + LATE_S
-        self._wait_for(f"the record store does not answer ({reason})", now)
+        self._wait_for(f"{NO_STORE} ({reason})", now)
 
     def _wait_for(self, reason: str, now: float) -> None:
+        """A reason is logged once, and only if it still holds a moment later."""
         self.waiting_for = reason
-        if reason and reason != self.explained and now - self._began_at > GIVE_UP_S:
-            self.explained = reason
-            self._context.log(f"waiting: {reason}")
+        if reason:
+            key = NO_STORE if reason.startswith(NO_STORE) else reason
+            log_at = self._log_at.setdefault(key, now + ABSENT_S)
+            if now - self._began_at > GIVE_UP_S:
+                self.explained = reason
+                if now >= log_at:
+                    self._log_at[key] = inf
+                    self._context.log(f"waiting: {reason}")
