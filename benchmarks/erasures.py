@@ -11,10 +11,10 @@ from pathlib import Path
 
 import psutil
 
+from draftcell.disk.erasure_file import ErasureLog
 from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.records.client import opened
 from draftcell.sessions.erasures import ERASURE_BYTES, Erasures, writes
-from draftcell.storage.erasure_file import ErasureLog
-from draftcell.storage.records import opened
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 from real_fleet import real_fleet, riders, until

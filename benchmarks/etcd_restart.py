@@ -19,9 +19,9 @@ import uvloop
 from msgspec.structs import replace
 
 from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.records.binding import Binding
+from draftcell.records.client import CellRecords, open_store
 from draftcell.settings import Fleet, ServerSettings
-from draftcell.storage.binding import Binding
-from draftcell.storage.records import CellRecords, open_store
 
 CANDIDATES, ELECTORS, SWAPS, PROCESSES = 8, 3, 3, 4
 

@@ -12,9 +12,9 @@ from itertools import count
 from pathlib import Path
 
 from draftcell.lab.cluster.etcd import LocalEtcd
-from draftcell.storage.etcd import EtcdStore
-from draftcell.storage.sqlite import SqliteStore
-from draftcell.storage.sqlite_worker import answer
+from draftcell.records.etcd import EtcdStore
+from draftcell.records.sqlite import SqliteStore
+from draftcell.records.sqlite_worker import answer
 
 CALLS, STOPS = 300, 100
 

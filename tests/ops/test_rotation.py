@@ -25,9 +25,9 @@ from draftcell.lab.cluster.certificates import local_tls
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.net.credentials import NOT_SIGNED
 from draftcell.protocol.phone import Ask
+from draftcell.records.client import open_store
+from draftcell.records.store import StoreError
 from draftcell.settings import ControlSettings
-from draftcell.storage.records import open_store
-from draftcell.storage.store import StoreError
 
 pytestmark = pytest.mark.cluster
 PHONES = 30

@@ -16,7 +16,7 @@ LINGERING = """
 import asyncio
 from draftcell.cli.main import main
 from draftcell.disk.folder import DataFolder
-from draftcell.storage.records import CellRecords
+from draftcell.records.client import CellRecords
 
 close_folder, close_records = DataFolder.close, CellRecords.close
 

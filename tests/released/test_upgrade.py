@@ -17,8 +17,8 @@ from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.phone import Request, session_id
+from draftcell.records.lineage import read_stamp
 from draftcell.settings import CellSettings, Fleet, ModelSettings
-from draftcell.storage.lineage import read_stamp
 
 
 @pytest.fixture(params=[1, 2], ids="format{}".format)

@@ -18,8 +18,8 @@ from draftcell.lab.scenario.spec import load_scenario
 from draftcell.models.load import load_model
 from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context, server_context
+from draftcell.records.etcd import _account
 from draftcell.settings import RecordSettings, TlsSettings, load_fleet
-from draftcell.storage.etcd import _account
 
 POINTER = b"version https://git-lfs.github.com/spec/v1\noid sha256:" + b"a" * 64 + b"\nsize 269060552\n"
 HARMS = {

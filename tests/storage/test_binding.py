@@ -19,11 +19,11 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.protocol.phone import session_id
+from draftcell.records.binding import Binding
+from draftcell.records.client import CellRecords, open_registry, open_store
+from draftcell.records.lineage import read_stamp
+from draftcell.records.store import StoreError
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings
-from draftcell.storage.binding import Binding
-from draftcell.storage.lineage import read_stamp
-from draftcell.storage.records import CellRecords, open_registry, open_store
-from draftcell.storage.store import StoreError
 
 
 def fleet_on(records, host="one"):

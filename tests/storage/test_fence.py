@@ -4,9 +4,9 @@ import pytest
 import uvloop
 
 from draftcell.errors import UserError
+from draftcell.records.client import open_registry
+from draftcell.records.lineage import Stamp
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings
-from draftcell.storage.lineage import Stamp
-from draftcell.storage.records import open_registry
 
 
 @pytest.fixture
@@ -16,7 +16,7 @@ def call(tmp_path, monkeypatch):
     fleet = Fleet(servers=servers, cells=(CellSettings(id=0, home="a"),), records=records)
 
     async def as_release(release, method, *arguments):
-        monkeypatch.setattr("draftcell.storage.registry.__version__", release)
+        monkeypatch.setattr("draftcell.records.registry.__version__", release)
         async with open_registry(fleet) as registry:
             return await getattr(registry, method)(*arguments)
 

@@ -15,10 +15,10 @@ from tools import need
 
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.records import etcd_pool
+from draftcell.records.etcd_connections import Connections
+from draftcell.records.store import StoreError
 from draftcell.settings import RecordSettings
-from draftcell.storage import etcd_pool
-from draftcell.storage.etcd_connections import Connections
-from draftcell.storage.store import StoreError
 
 EMPTY = {"header": {"cluster_id": "1"}, "responses": [{}, {}]}
 

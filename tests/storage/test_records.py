@@ -19,10 +19,10 @@ from tools import need
 
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.records import sqlite_worker
+from draftcell.records.client import CellRecords, open_store
+from draftcell.records.store import LINEAGE, StoreError
 from draftcell.settings import RecordSettings, TlsSettings
-from draftcell.storage import sqlite_worker
-from draftcell.storage.records import CellRecords, open_store
-from draftcell.storage.store import LINEAGE, StoreError
 
 
 class FailedError(Exception):
@@ -157,8 +157,8 @@ def test_a_locked_file_fails_in_time_and_a_killed_worker_is_replaced(tmp_path):
 SWAPPER = """
 import asyncio, os, sys
 from draftcell.settings import RecordSettings
-from draftcell.storage import sqlite_worker
-from draftcell.storage.records import CellRecords, open_store
+from draftcell.records import sqlite_worker
+from draftcell.records.client import CellRecords, open_store
 async def main():
     records = CellRecords(open_store(RecordSettings(sqlite=sys.argv[1])))
     def again(_):

@@ -1,4 +1,4 @@
-from draftcell.storage.lineage import FILE_NAME, Lineage, Stamp, read_stamp, write_stamp
+from draftcell.records.lineage import FILE_NAME, Lineage, Stamp, read_stamp, write_stamp
 
 
 def test_no_flipped_bit_makes_a_stamp_read_as_another(tmp_path):

@@ -9,10 +9,10 @@ import pytest
 import uvloop
 from storage.test_records import store
 
+from draftcell.disk import erasure_file
+from draftcell.disk.erasure_file import ErasureLog
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.sessions.erasures import Erasures, unpack, writes
-from draftcell.storage import erasure_file
-from draftcell.storage.erasure_file import ErasureLog
 
 
 def in_part(part, count):

@@ -5,9 +5,9 @@ from pathlib import Path
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile
 from draftcell.errors import UserError
+from draftcell.records.client import open_registry
+from draftcell.records.lineage import Lineage, read_stamp
 from draftcell.settings import Fleet, load_fleet
-from draftcell.storage.lineage import Lineage, read_stamp
-from draftcell.storage.records import open_registry
 
 
 def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:

@@ -13,10 +13,10 @@ from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AbsentError, AdminClient, AdminError
 from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
+from draftcell.records.client import opened
+from draftcell.records.store import ANSWER_WITHIN_S, StoreError
 from draftcell.sessions.erasures import owner, writes
 from draftcell.settings import Fleet, ServerSettings, load_fleet
-from draftcell.storage.records import opened
-from draftcell.storage.store import ANSWER_WITHIN_S, StoreError
 
 RETRY_S = 0.5
 ONLY_ABSENT = 3

@@ -5,8 +5,8 @@ import asyncio
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile
 from draftcell.models.load import load_tried_verifier
 from draftcell.net.clock import RealClock
+from draftcell.records.client import open_registry
 from draftcell.settings import Fleet, load_fleet
-from draftcell.storage.records import open_registry
 
 
 def switch_model(*, fleet: FleetFile = LOCAL_FLEET) -> None:

@@ -10,7 +10,7 @@ from draftcell.net.expiry import verified_chain_ends
 from draftcell.net.security import Security
 from draftcell.net.tls import handshake_problem
 from draftcell.protocol.admin import Concern
-from draftcell.storage.store import Store
+from draftcell.records.store import Store
 
 CERTIFICATE_WARNING_S = 14 * 86_400
 CHECK_EVERY_S = 60.0

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from draftcell.cell.node import Node
+from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
 from draftcell.engine.batch_event import batch_event
 from draftcell.errors import UserError
@@ -27,6 +28,9 @@ from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.net.wheel import Wheel
 from draftcell.ports import Dialled, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
+from draftcell.records.binding import Binding
+from draftcell.records.client import CellRecords, open_store
+from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.candidates_file import former_candidates
@@ -42,10 +46,6 @@ from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet, check_addresses, load_fleet
-from draftcell.storage.binding import Binding
-from draftcell.storage.erasure_file import ErasureLog
-from draftcell.storage.records import CellRecords, open_store
-from draftcell.storage.store import Store
 from draftcell.streams import finish_log
 
 CLOCK_SLOT_S = 0.00005

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.security import Security
+from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.directory import Directory
 from draftcell.server.front.port import PhonePort
 from draftcell.server.provider import Provider
 from draftcell.settings import PORTS, Fleet, check_addresses, load_fleet
-from draftcell.storage.store import Store
 
 
 class Reloader:

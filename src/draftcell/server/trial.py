@@ -23,8 +23,8 @@ from draftcell.models.load import PLUGIN, load_verifier, try_engine
 from draftcell.models.plugin.identity import files_of, identity
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.ports import Clock
+from draftcell.records.lineage import decoded
 from draftcell.settings import ModelSettings
-from draftcell.storage.lineage import decoded
 
 if TYPE_CHECKING:
     from draftcell.models.plugin.verifier import PluginVerifier

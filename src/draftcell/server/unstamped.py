@@ -13,9 +13,9 @@ from draftcell.errors import UserError
 from draftcell.models.base import Verified, Verifier
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.clock import RealClock
+from draftcell.records.registry import SWITCH
 from draftcell.sessions.table import Session
 from draftcell.settings import ModelSettings
-from draftcell.storage.registry import SWITCH
 
 
 async def check_sessions(folder: Path, settings: ModelSettings, verifier: Verifier) -> None:

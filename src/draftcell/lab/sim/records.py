@@ -9,8 +9,8 @@ import msgspec
 from draftcell.lab.sim.world import Process, World
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.peer import Record
+from draftcell.records.store import ERASURE_SUMS
 from draftcell.sessions.erasures import unpack
-from draftcell.storage.store import ERASURE_SUMS
 
 TIMEOUT_S = 2.0
 LATEST_LANDING_S = 8.0

@@ -17,9 +17,9 @@ from typing import Any
 
 from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
+from draftcell.records.store import ERASURE_SUMS, LINEAGE, TRY_FOR_S, Identity, OtherStoreError, Store, StoreError
 from draftcell.sessions.erasures import unpack
 from draftcell.settings import RecordSettings
-from draftcell.storage.store import ERASURE_SUMS, LINEAGE, TRY_FOR_S, Identity, OtherStoreError, Store, StoreError
 
 WORKER = Path(__file__).with_name("sqlite_worker.py")
 MOST_LINE_BYTES, MOST_UNSENT_BYTES = 1 << 26, 1 << 20

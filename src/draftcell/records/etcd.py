@@ -12,11 +12,9 @@ from draftcell.net.expiry import shown_chain_ends
 from draftcell.net.tls import client_context
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
-from draftcell.sessions.erasures import unpack
-from draftcell.settings import RecordSettings
-from draftcell.storage.etcd_connections import Connections
-from draftcell.storage.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
-from draftcell.storage.store import (
+from draftcell.records.etcd_connections import Connections
+from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
+from draftcell.records.store import (
     ANSWER_WITHIN_S,
     ERASURE_SUMS,
     LINEAGE,
@@ -27,6 +25,8 @@ from draftcell.storage.store import (
     Store,
     StoreError,
 )
+from draftcell.sessions.erasures import unpack
+from draftcell.settings import RecordSettings
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8

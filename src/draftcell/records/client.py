@@ -8,11 +8,11 @@ from typing import NamedTuple, TypeVar
 
 from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
+from draftcell.records.binding import Binding
+from draftcell.records.pacing import Lane
+from draftcell.records.registry import Registry
+from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
 from draftcell.settings import Fleet, RecordSettings
-from draftcell.storage.binding import Binding
-from draftcell.storage.pacing import Lane
-from draftcell.storage.registry import Registry
-from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 
 T = TypeVar("T")
 
@@ -132,10 +132,10 @@ class CellRecords:
 def open_store(settings: RecordSettings) -> Store:
     """Call inside the loop. Only the chosen store is imported."""
     if settings.etcd:
-        from draftcell.storage.etcd import EtcdStore
+        from draftcell.records.etcd import EtcdStore
 
         return EtcdStore(settings)
-    from draftcell.storage.sqlite import SqliteStore
+    from draftcell.records.sqlite import SqliteStore
 
     return SqliteStore(settings.sqlite)
 

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 import msgspec
 from msgspec import Struct
 
-from draftcell.storage.etcd_connections import FAILURES, Connections, EndedError
-from draftcell.storage.etcd_pool import Pool
-from draftcell.storage.store import TRY_FOR_S, StoreError
+from draftcell.records.etcd_connections import FAILURES, Connections, EndedError
+from draftcell.records.etcd_pool import Pool
+from draftcell.records.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
 HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"}

@@ -9,7 +9,7 @@ import ssl
 from math import inf
 from typing import Any
 
-from draftcell.storage.etcd_connections import CONNECT_WITHIN_S, Connection, Connections
+from draftcell.records.etcd_connections import CONNECT_WITHIN_S, Connection, Connections
 
 DIALS_AT_ONCE = 4
 DIAL_AGAIN_S = 0.5  # however many are pending, since a network that has healed may never answer those

@@ -14,11 +14,11 @@ from draftcell.disk.files import NO_ROOM, lock
 from draftcell.disk.layout import session_files
 from draftcell.disk.preview import has_generation
 from draftcell.errors import UserError
+from draftcell.records.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
+from draftcell.records.pacing import Backoff
+from draftcell.records.registry import SWITCH, Registry
+from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
 from draftcell.settings import Fleet
-from draftcell.storage.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
-from draftcell.storage.pacing import Backoff
-from draftcell.storage.registry import SWITCH, Registry
-from draftcell.storage.store import Identity, OtherStoreError, Store, StoreError
 
 log = logging.getLogger(__name__)
 

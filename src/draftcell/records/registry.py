@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from draftcell import __version__
 from draftcell.errors import UserError
+from draftcell.records.lineage import FENCE, Lineage, Stamp, decoded
+from draftcell.records.store import LINEAGE, SERVERS, Identity, Store, StoreError
 from draftcell.settings import Fleet
-from draftcell.storage.lineage import FENCE, Lineage, Stamp, decoded
-from draftcell.storage.store import LINEAGE, SERVERS, Identity, Store, StoreError
 
 SWITCH = "Put [model] back, or run `draftcell switch-model`, which ends every saved session"
 MISSED = (

@@ -10,7 +10,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from draftcell.storage.store import ANSWER_WITHIN_S, StoreError
+from draftcell.records.store import ANSWER_WITHIN_S, StoreError
 
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 0.8  # which a failover may lose after the store is back

@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from draftcell.net.resolver import Resolver
-from draftcell.storage.pacing import Backoff
+from draftcell.records.pacing import Backoff
 
 VOUCH_WITHIN_S = 1.2
 OWN_ANCHOR_FIRST_S = 0.4
