@@ -48,11 +48,14 @@ def erasures(cell: int, old: OldErasures, listed: OldList) -> bytes:
 
 
 def erasures_in_record(cell: int, value: bytes | None) -> bytes:
-    try:
-        record = msgspec.json.decode(value or b"{}", type=OldRecord)
-    except msgspec.DecodeError:
-        return b""
+    record = _old_record(value)
     return erasures(cell, record.erasures, record.lines)
+
+
+def with_erasures_of(old: bytes | None, new: bytes) -> bytes:
+    """The new value of a record, with any erasures that its old one held."""
+    record = _old_record(old)
+    return msgspec.json.encode(msgspec.json.decode(new) | msgspec.to_builtins(record)) if record.erasures else new
 
 
 def reaches(erasure_id: bytes, origin: Origin | None) -> bool:
@@ -63,3 +66,10 @@ def reaches(erasure_id: bytes, origin: Origin | None) -> bool:
         return line_of(origin.touched) == number - WHOLE_LINE
     cell, before = divmod(number, 1 << SECOND_BITS)
     return origin.cell == cell and second_of(origin.touched) < before
+
+
+def _old_record(value: bytes | None) -> OldRecord:
+    try:
+        return msgspec.json.decode(value or b"{}", type=OldRecord)
+    except (msgspec.DecodeError, UnicodeError):
+        return OldRecord()

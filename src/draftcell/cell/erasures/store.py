@@ -9,7 +9,7 @@ from typing import NamedTuple
 from draftcell.ports import Clock, ErasureWrite, Reading, Records, RecordsAndErasures, StoredErasures
 from draftcell.protocol.erasures import SUM_BYTES
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, LATE_S
-from draftcell.sessions.converted import erasures_in_record
+from draftcell.sessions.converted import erasures_in_record, with_erasures_of
 from draftcell.sessions.erasures import Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
@@ -54,6 +54,8 @@ class ErasureStore(Records):
     def swap(
         self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
+        if self._last_sums != self._erasures.sums:  # so the record may be all that has them
+            new = with_erasures_of(old.value, new)
         self._store.swap(cell, old, new, done, failed)
 
     def probe(self, done: Callable[[str], object]) -> None:
