@@ -1,5 +1,7 @@
 # When two copies of a reply differ
 
+Since 0.5.0 [a session's rank](lines-and-ranks.md) says which copy is kept.
+
 ## The problem
 
 At 7c6e92c a length stood for a text. Catch-up on `[1,2,3,4,5]` and `[1,2,9]` gave `[1,2,9,4,5]` with equal checksums, and an overlap that differed

@@ -1,5 +1,7 @@
 # Expiry without tombstones
 
+Since 0.5.0 each recovery has [its own clock and mark](lines-and-ranks.md).
+
 ## The problem
 
 Sessions must expire, or memory, disk and catch-up time grow for ever. A stale disk must then not bring an expired session back,

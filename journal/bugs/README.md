@@ -19,25 +19,25 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
-| [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | partly fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
-| [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | partly fixed | the tester of expiry |
 | [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | partly fixed | the tester of the operator's procedures |
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
-| [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | partly fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [A drain made a rider wait for the last token of a reply](last-verdict-lost-in-a-handover.md) | partly fixed | the second tester of the budget |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
 | [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | partly fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
 | [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | partly fixed | the fourth tester of the core |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
-| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | partly fixed | the fourth testers of the core and of the operator's tools |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [One sick helper ended good replies](sick-helper-ends-good-replies.md) | partly fixed | the tester of expiry, and the tester of the clients |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | fixed | the review of 0.3.0, and for the second case the simulator's random faults |
+| [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | fixed | the tester of expiry |
+| [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
+| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed | the fourth testers of the core and of the operator's tools |
 | [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
 | [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | fixed | the tester of the engines' fixes |
 | [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | fixed | the second tester of the operator's tools |

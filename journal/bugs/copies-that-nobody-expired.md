@@ -1,6 +1,6 @@
 # A drained server kept expired text, and a removed cell's text came back
 
-State: partly fixed
+State: fixed; sleeping through a removal is a [stated limit](../../docs/promises.md#what-no-design-can-promise)
 
 Found by: the review of 0.3.0, and for the second case the simulator's random faults
 
@@ -60,7 +60,7 @@ That costs one needless failover if the cell was in fact served meanwhile.
 
 ## What is left
 
-If the primary and a standby both slept, they serve on with each other when they wake, unless a note reaches them first. Every token is right, but the text should have gone. A test that is expected to fail shows it.
+If the primary and a standby both slept, they serve on with each other when they wake, unless a note reaches them first. Every token is right, but the text should have gone. A test shows that it goes within one more retention.
 To those two, it looks just like a stopped cell whose other servers are down. They would have to wait for every server after each long pause, and a suspended machine cannot even tell that it was paused.
 Once they have served, the note cannot be applied: it would delete the replies of that same second.
 

@@ -1,6 +1,8 @@
 # Erasures hit the wrong sessions when two copies had counted the same seconds
 
-State: partly fixed
+State: fixed
+
+Since 7ef7207 an erasure has no second, and no seconds are moved ([lines](../lines-and-ranks.md)). Of the two histories below, the erasure wins in both, as the manual says. The rest of this page describes 0.4.0.
 
 Found by: the tester of expiry
 
@@ -27,7 +29,7 @@ inherited. A folder of the last release lists no lines, which read as never havi
 - A stale copy's erasure moves with its line even if the other copy has one at the same second, unless an entry says that the line was only evened.
 - A spare used to drop its copy as expired when the cell's clock had only jumped. It now waits the retention if its lines have yet to move.
 
-## What is left
+## What 0.4.0 left
 
 One case brings erased text back, and no fix for it exists. The record is lost or restored along with the disks, the cell goes on without a server, and a rider is erased. The cell then stops, and that server's copy is merged in the recovery.
 `draftcell erase` exits with 1 while that server is in the fleet file, and running it again removes the text.

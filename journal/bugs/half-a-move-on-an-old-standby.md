@@ -1,6 +1,8 @@
 # A standby of 0.3.0 took a line's new clock before its sessions
 
-State: partly fixed
+State: fixed
+
+Since 7ef7207 no seconds are moved, and a folder of 0.3.0 is aged by no other history's clock ([lines](../lines-and-ranks.md)). `tests/disk/test_old_copy.py` shows that. The rest of this page describes 0.4.0.
 
 Found by: the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md)
 
@@ -48,7 +50,7 @@ Such a line only catches up with the other's clock. Every session keeps its age,
 
 `test_a_line_that_the_last_release_began_catches_up_with_a_copy_that_ran_on` shows it. On real processes, against 0.3.0 itself, 400 of 400 fresh replies were lost without the fix and none with it. Its case with a returning server of 0.3.0 found a sibling: the newest named line was taken for the one being served, and was moved from its first second. That guess is gone.
 
-## What is left
+## What 0.4.0 left
 
 If that copy returns while the cell is stopped, or the upgraded servers have recovered the cell since, the sessions of 0.3.0's line still age by the gap. A test that is expected to fail shows the first.
 A copy that is behind then looks like any server that was down for a while, whose sessions must expire. Epochs do not tell them apart: a copy that was catching up has a late clock and an early epoch.

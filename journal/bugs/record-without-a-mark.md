@@ -1,6 +1,8 @@
 # Old disks brought back erased and expired replies, since the record had no mark
 
-State: partly fixed
+State: fixed for erasures; for expiry, a [stated limit](../../docs/promises.md#what-no-design-can-promise)
+
+Since 7ef7207 the store keeps every erasure for good, and the record has no mark ([lines](../lines-and-ranks.md)).
 
 Found by: the fourth testers of the core and of the operator's tools
 
@@ -27,7 +29,7 @@ Nothing that was measured. It makes no further swap.
 
 ## What is left
 
-If no current disk is left, a reply that merely expired since the record last took the mark can be resumed for up to one more retention. `test_an_expired_reply_does_not_return_when_every_disk_is_old` is expected to fail.
+If no current disk is left, a reply that had merely expired can be resumed for up to one more retention. `test_a_reply_that_returns_because_every_disk_is_old_expires_within_its_retention` shows that bound.
 
 The record would have to be written each time that the mark rises. That was not built. It makes 57,600 revisions a day in 40 cells, and etcd keeps them all unless it is told to compact.
 A store that was set up for 0.3.0 would in time reach its quota, and no cell could then change hands.

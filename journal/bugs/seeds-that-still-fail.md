@@ -16,7 +16,7 @@ A seed's run shifts with every change to the core, so only 9202027 is a test, wh
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
 | 3000060 at e9e9f17 | A resume was 0.18 s late | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md). |
-| 9201351, 9202027 at ffb7edf | The clock was a second or two ahead of the fleet's age | Each recovery begins in a second of its own, which is [paid back later](recoveries-age-sessions.md). These fleets had three in their first 5 s. c6dd04a does the same. |
+| 9201351, 9202027 at ffb7edf | The clock was a second or two ahead of the fleet's age | Each recovery begins in a second of its own, which is [paid back later](recoveries-age-sessions.md). These fleets had three in their first 5 s. c6dd04a does the same. Since 7ef7207 a recovery takes no second. |
 | 9202014 at ffb7edf | A wait of 2.08 s | Not traced |
 | 9202656 at ffb7edf | A phone had no share for 0.38 s | Not traced |
 | 9300444 at 3c30dc4 | fair was broken at 19.775 s, a session of phone 3 in cell 3 had waited 2.497 s | Not traced |

@@ -1,0 +1,58 @@
+# Ages by line, and copies by rank
+
+## The problem
+
+Up to 0.4.0 a cell had [one clock](expiry.md), which dated both sessions and erasures. A recovery from old disks forked it, and when the forks met, one side's seconds were moved past the other's.
+That took 300 lines of its own and touched every file of replication. It made 18 bugs, and these faults were left:
+
+- Replies expired early after one bad bit in a log's first entry, after a recovery by 0.3.0, and when a disk of an earlier founding returned.
+- An erased rider was served after `erase` had exited with 0.
+- Expired replies returned although one disk was current.
+
+Copies that differed were [settled by the epoch](differing-copies.md) in which each was last in step. [The model](model-of-saved-state.md) said that a restored store and blank disks could bring an epoch back.
+That was tried on 0.4.0's code in the simulator, and held: the stale text won, and the rider's resume got `text_differs`, whether the cell was stopped or served when the disk returned.
+
+About one seed in ten of `chaos --only restores` failed on that design. It is at 6b1ba53, and the new one landed in 7ef7207.
+
+## What was chosen
+
+[The architecture](../docs/architecture.md#saved-state) has the rules. Seconds of two histories are never compared, so nothing has to be moved. The options below were weighed by reasoning, and only the chosen ones were built.
+
+| Question | Chosen | The other way, and why not |
+| --- | --- | --- |
+| What is a stamp? | One integer, with 33 bits of line above 30 of second | A pair. Sums, index rows and files are keyed by the stamp, and every ack would compare tuples. |
+| Which terms begin a line? | Foundings, recoveries, and takeovers that no second process vouches for | Every term. A cell that is handed over often would never close a line, and each returning disk would renew its sessions. |
+| When do marks rise? | In all lines together, once any has passed a span | Each at its own spans. A stale copy in an earlier line could outlast the whole one by a minute, and pass for whole. |
+| What does an ack's piece carry? | The rank and the named erasures, always | Only when they change. A copy that is catching up would then put new tokens under an old rank. |
+| Where does the date go? | In the record, added to the epoch only for ranks | In the epoch. Phones take numbers under 2^31. |
+| What do 0.4.0's erasures become? | Members of the fleet's set, with ids that hold a cell and a second, or a line | Plain erasures. One that came back late on an old disk would take what its rider had asked since. |
+| How do converted copies rank? | All alike, with 0.4.0's rule where texts differ | By their folder's progress. Three folders seldom stop at one write, so the first census would send every session again. |
+
+## What was guessed wrong
+
+- **That a census may merge disks one by one.** Two stale copies from two lines then meet first, and count as fresh before the current disk can expire both. A claim now carries the marks of every server that answered its election, which costs no message.
+- **That a session's id says whether the log has its request.** Marks now apply before a merge, so a stale session can expire and arrive again within one write. The log then held it with no head, and a restart lost it. Reading the change found that.
+- **That a line which has served the whole retention may close any line in a census.** Two of the first 200 seeds of `restores` served a reply again that their last history had expired, as a disk of another fork returned with its own copy. But that fork may be the later one, with the
+  other disks being backups, so closing it could lose fresh text. The checker was changed to follow each fork's own last ack.
+- **That a serving primary can always defend what it has shown.** It does so against a copy whose date was ahead. But a forgotten epoch that is also higher deposes it, and the next recovery ranks above both, so under wrong dates the stale text can still win.
+  That was excused for 12 sessions in 200 seeds of `restores`, where two fleets in five have wrong dates and every engine wavers. The manual states it.
+
+## What it costs
+
+Cutting, encoding and merging one ack's piece of three tokens, in ns of CPU. Each figure is the best of 25, in three alternating runs on a busy machine. It leaves out the log and the network.
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| On the primary, with three encodings | 1,366; 1,177; 1,450 | 1,057; 1,147; 1,362 |
+| On a standby | 1,133; 1,005; 1,228 | 777; 871; 1,014 |
+| Bytes | 43 | 66 |
+
+The standby's merge has a short path for a piece that follows on, which pays for the larger piece.
+
+- A session that was used both before and after a recovery starts its retention again, if those two copies meet after a further one.
+- A closed line is remembered for good, at about 20 bytes for each recovery, in each comparison and each answer to an election. Nothing bounds that yet.
+- A primary whose own line was closed reads and writes all of its sessions at once. That takes two histories that both ran on.
+
+## How it was checked
+
+`tests/sim/test_scripted_histories.py` runs the model's histories on the real code. Eighteen rules were broken one at a time, and tests caught sixteen. Each of the other two has a second guard: the order of a catch-up's pages, and the test for an erasure as a move arrives.
