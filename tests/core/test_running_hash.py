@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from draftcell.protocol.peer import Head, Version
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.running_hash import EMPTY, hash_at, hash_of
-from draftcell.sessions.table import Session, Table
+from draftcell.sessions.session import Session
+from draftcell.sessions.table import Table
 
 
 def test_the_hash_is_crc32_of_little_endian_tokens():

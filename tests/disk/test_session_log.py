@@ -15,9 +15,8 @@ from draftcell.ports import Stored
 from draftcell.replication import session_log
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.archive import SUM_MODULUS, checksum
-from draftcell.sessions.erasures import Erasures
-from draftcell.sessions.session import version_of
-from draftcell.sessions.table import TOKEN_BYTES, owner
+from draftcell.sessions.erasures import Erasures, owner
+from draftcell.sessions.session import TOKEN_BYTES, version_of
 
 RETENTION_S, SPAN_S = 45, 3
 

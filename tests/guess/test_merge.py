@@ -16,7 +16,7 @@ from draftcell.protocol.peer import Head
 from draftcell.protocol.phone import Draft, Finish, Request
 from draftcell.protocol.trees import confidence_code
 from draftcell.sessions.drafts import HeldDraft
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 GREETING = [10, 11, 12, 13, 14, 2]
 SECRET = [900, 901, 902, 903, 904, 905]

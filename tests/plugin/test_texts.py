@@ -11,7 +11,7 @@ from draftcell.models.conformance import verify
 from draftcell.models.load import load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.phone import Request
-from draftcell.sessions.table import TOKEN_TYPE
+from draftcell.sessions.session import TOKEN_TYPE
 from draftcell.settings import ModelSettings
 
 REQUEST = Request("When is the next train?", 1, 200)

@@ -10,7 +10,7 @@ from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 from draftcell.settings import ControlSettings
 
 LONG_REPLIES = {"count": 6, "reply_tokens": [2000, 3000]}

@@ -448,6 +448,7 @@ def test_stale_copies_from_two_lines_bring_nothing_back_beside_one_current_disk(
 def test_a_copy_of_a_line_that_nobody_knows_is_not_served_once_the_retention_has_passed():
     sim, folders = backed_up_with_a_reply()
     found_again(sim)
+    restart_from(sim, backups(sim))  # so the old disk's epoch deposes nobody
     sim.run_for(20)
     start, probe = sim.faults.restore(sim.machines["s2"], folders[2]), Probe(sim)
     sim.run_for(2)

@@ -26,6 +26,7 @@ def test_no_ack_does_without_a_dropped_standby_until_the_new_one_has_synced_that
             known.extend(listed_on_disk(sim, "s2"))
 
     sim.watch.listeners.append(overhear)
+    sim.machines["s2"].folder.sync_s = 0.08
     start()
     sim.run_until(lambda: known, 5, "an ack")
     assert known == ["s0", "s2"]

@@ -26,12 +26,15 @@ class History:
         self.sim.run_for(4)
         self.text, self.down = [], {}
 
-    def ask(self, for_s, cell=0, from_cell=None):
+    def ask(self, for_s, cell=0, from_cell=None, once_admitted=None):
         """She reads on for that long, and leaves."""
         if self.text:
             probe = resume(self.sim, self.text, cell, from_cell)
         else:
             (probe := Probe(self.sim, cell=cell)).ask(LONG)
+        if once_admitted:
+            probe.wait_for(wire.Admit)
+            once_admitted()
         self.sim.run_for(for_s)
         return self._leave(probe)
 
@@ -70,6 +73,8 @@ class History:
         self.start(*(name for name in sim.machines if name != without))
         sim.run_for(1)
         sim.faults.go_on_without(*filter(None, [without]))
+        if leader is not None:
+            sim.machines[leader].node.recover(0)
         sim.run_until(sim.serving, 10, "a recovery")
         assert leader in (None, sim.primary().name)
         for repair in cut:
@@ -94,16 +99,18 @@ class History:
         return [error.code for error in probe.all(wire.Error)]
 
 
-@pytest.mark.parametrize("leader", SERVERS[1:])
-def test_a_tail_that_was_never_shown_gains_no_rank_from_a_prefix_that_was_resumed(leader):
+@pytest.mark.parametrize("leader", SERVERS)
+def test_a_tail_that_was_never_shown_gains_no_rank_from_a_prefix_that_was_resumed(leader, monkeypatch):
+    monkeypatch.setattr("draftcell.lab.sim.wavering.CHANCE", 1)
     history = History()
     history.ask(0.5)
     history.die_with_a_tail()
-    history.ask(0)
-    history.stop("s3")
-    history.sim.faults.etcd_down()()
-    history.ask(0.5)
-    history.recover(leader if leader in history.sim.record(0).names else None)
+    resumed_at = len(history.text)
+    history.ask(0.5, once_admitted=lambda: history.stop("s3"))
+    assert len(history.text) > resumed_at
+    for name in {"s1", "s2"} - {leader}:
+        history.sim.machines[name].folder.sync_s = 0.05  # so the two stale copies meet first
+    history.recover(leader)
     history.assert_kept()
 
 

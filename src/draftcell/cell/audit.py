@@ -16,7 +16,7 @@ from draftcell.models.base import Job, Verdict, Verified
 from draftcell.ports import Clock
 from draftcell.replication.context import logger
 from draftcell.replication.copies import Copies
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 ENOUGH_TOKENS = 192
 AT_ONCE = 2  # replies, since riders wait meanwhile

@@ -8,7 +8,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Warm
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_REPLY_TOKENS
 from draftcell.protocol.phone import SESSION_ID_BYTES, Request
-from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.sessions.session import TOKEN_BYTES
 
 
 def sound(message: peer.PeerMessage) -> peer.PeerMessage:

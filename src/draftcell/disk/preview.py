@@ -12,7 +12,8 @@ from draftcell.disk.waiting_disk import WaitingDisk
 from draftcell.net.clock import RealClock
 from draftcell.protocol.phone import session_id
 from draftcell.replication.session_log import SessionLog
-from draftcell.sessions.table import Session, Table
+from draftcell.sessions.session import Session
+from draftcell.sessions.table import Table
 
 ANY_RETENTION_S = 900
 

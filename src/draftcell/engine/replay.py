@@ -8,7 +8,7 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.engine.probe import PROBE
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 
 class Replay:

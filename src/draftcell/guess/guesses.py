@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from draftcell.sessions.drafts import HeldDraft
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 if TYPE_CHECKING:
     from draftcell.guess.merger import Corpus, Merger

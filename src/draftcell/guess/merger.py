@@ -13,7 +13,7 @@ from draftcell.guess.judge import first_weights
 from draftcell.guess.trees import WINDOW, new_scratch, new_seats
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.sessions.drafts import HeldDraft
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 PROMPT_CHARS = 4096  # from the end of a prompt, which bounds the time to tokenise it
 

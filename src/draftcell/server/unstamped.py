@@ -14,7 +14,7 @@ from draftcell.models.base import Verified, Verifier
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.records.registry import SWITCH
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 from draftcell.settings import ModelSettings
 
 

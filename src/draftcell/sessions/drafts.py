@@ -6,7 +6,7 @@ from operator import sub
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Draft
 from draftcell.protocol.trees import CHAIN, CODES, chances
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 DEAD = -1.0  # the worth of a token on a branch that the committed text has left
 AS_CLAIMED = chances(1.0, 1.0)

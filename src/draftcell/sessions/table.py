@@ -19,9 +19,9 @@ from draftcell.sessions import lines
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
 from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.session import TOKEN_BYTES, TOKEN_TYPE, Session
+from draftcell.sessions.session import TOKEN_TYPE, Session
 
-__all__ = ["TOKEN_BYTES", "TOKEN_TYPE", "Session", "Table", "owner"]
+__all__ = ["Session", "Table"]
 
 LAST_STEP_S = 2  # a walk takes these last seconds in one step, since running sessions move between them
 WALK_SESSIONS = 1000  # in one step, roughly

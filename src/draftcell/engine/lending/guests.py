@@ -10,7 +10,7 @@ from draftcell.models.base import Verdict
 from draftcell.protocol.lending import Excerpt, Warm
 from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
 from draftcell.sessions.running_hash import hash_at, hash_of
-from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.sessions.session import TOKEN_BYTES
 
 KEPT_SWEEPS = 20  # with no poll and no loan. They are counted, since a pause or a jump of the clock says nothing.
 FINISHED_SWEEPS = 3  # the last verdict is asked for again if its primary hands over or is lost before saving it

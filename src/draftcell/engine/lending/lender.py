@@ -27,7 +27,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.running_hash import EMPTY, hash_at
-from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.sessions.session import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
 LEAVE_WITHIN_S = 14.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it

@@ -8,7 +8,7 @@ from math import inf
 from draftcell.engine.prefill.text import CachedText, Entry, Rank
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.phone import Request
-from draftcell.sessions.table import TOKEN_BYTES, TOKEN_TYPE
+from draftcell.sessions.session import TOKEN_BYTES, TOKEN_TYPE
 
 WARM_PART = 0.93  # of the cache, that text which is not checked here may fill it to
 EVICT_MORE = 0.01  # of the cache, so that a full one is not searched for every job

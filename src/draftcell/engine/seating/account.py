@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.seating.admission import RETRY_RESUME_S
 from draftcell.protocol.phone import Request, encode
-from draftcell.sessions.table import TOKEN_BYTES, Session
+from draftcell.sessions.session import TOKEN_BYTES, Session
 from draftcell.sessions.texts import DIGEST_CHARS
 
 SERVER_PART = 0.05

@@ -13,7 +13,8 @@ from draftcell.models import layout
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_PROMPT_BYTES, MAX_QUOTES
 from draftcell.protocol.phone import Ask, Blocks, Compose, Layout, Named, Passage, Request, Said, encode, session_id
-from draftcell.sessions.table import Session, Table
+from draftcell.sessions.session import Session
+from draftcell.sessions.table import Table
 from draftcell.sessions.texts import by_digest
 
 STORED_ONCE_S = 60  # the span of a file of sessions at the usual retention. Each file has its own copy of a block.

@@ -18,7 +18,7 @@ from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.table import TOKEN_BYTES, Session
+from draftcell.sessions.session import TOKEN_BYTES, Session
 
 
 def _overrules(resume: Resume, theirs: Piece, ours: Session, seat: Seat | None) -> bool:

@@ -13,7 +13,7 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job
 from draftcell.protocol.phone import Resume
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 
 class State(IntEnum):

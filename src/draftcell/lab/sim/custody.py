@@ -22,7 +22,7 @@ from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.peer import Piece
 from draftcell.protocol.phone import Ack, Admit, Hello
-from draftcell.sessions.table import TOKEN_TYPE
+from draftcell.sessions.session import TOKEN_TYPE
 
 AUDIT_S = 0.5
 LEAVES_FILES_WITHIN_S = 60.0  # of expiring

@@ -11,9 +11,9 @@ from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
 from draftcell.protocol.peer import Piece, encode
 from draftcell.replication import log_format
 from draftcell.sessions.archive import Archive
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.lines import expired, line_of
 from draftcell.sessions.session import version_of
-from draftcell.sessions.table import owner
 
 T = TypeVar("T")
 

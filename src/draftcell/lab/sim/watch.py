@@ -39,7 +39,7 @@ from draftcell.protocol.phone import (
     to_phone,
 )
 from draftcell.replication.log_format import Standing
-from draftcell.sessions.table import TOKEN_BYTES
+from draftcell.sessions.session import TOKEN_BYTES
 
 LEAST_COPIES = 2
 
