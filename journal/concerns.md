@@ -42,3 +42,11 @@ so the order is also held for 10 s.
 
 The released gateway ignored `model`, so an app that asked for a large model got a small one's reply. Refusing every other name, as vLLM does,
 would break the manual's own `model="hash"` on a real model. So that and a few names that mean no model still pass, and the rest get a 404.
+
+## Each cause once
+
+One dead server of 40 put a warning on 33 rows of `status` and on 32 lines below, since every neighbour said that it missed it. The command now prints causes first, joins those that read the same,
+and leaves out those that only echo a server that is down. Rows give a state and no cause.
+
+A rolling restart used `status` as its check, but a cell replaces a dead standby, so it exited with 0 while the server was down. It now exits with 3. Using 1 would have made a dead
+server look like a dark station. A large fleet always has some dead, hence `--without`.

@@ -1,5 +1,7 @@
 # Erasing one rider
 
+This was the design up to 0.4.0 (6b1ba53). [One set for the fleet](erasure-set.md) replaced it.
+
 ## The problem
 
 An operator must be able to erase a rider's sessions from every copy. Saved state only grows and every merge works both ways, so

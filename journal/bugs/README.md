@@ -46,6 +46,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A phone whose token function failed for a moment waited 10 s](a-link-with-no-token.md) | fixed | the third tester of the clients |
 | [A rider with a very long prompt waited 5.6 s for each move](a-move-charged-twice.md) | fixed | the third tester of the clients |
 | [A file named `corrupt-*` stopped the sweep, and so every erasure](a-stray-file-stops-the-sweep.md) | fixed | the tester of the operator's procedures |
+| [A fleet's restart swamped etcd, and a quota alarm passed for a restore](../pacing-the-store.md) | fixed | the review of 0.4.0 |
 | [A stalled etcd came back to thousands of abandoned dials](abandoned-dials-slow-etcd.md) | fixed | the tester of the fix of [distant-etcd-never-reached](distant-etcd-never-reached.md) |
 | [Admitted phones lost their place to newcomers](admitted-phones-lose-their-place.md) | fixed | the review of 0.3.0 |
 | [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | fixed | [the last check of the promises](../promise-checks.md) |

@@ -1,0 +1,78 @@
+# Pacing the calls to the record store
+
+## The problem
+
+Eight real servers shared an etcd that could answer three times their usual 46 requests a second. They restarted together. After 40 s they still sent 123 a second, and no cell was served.
+
+Each cell polled on its own, up to 20 times a second. Each call was sent again every 150 ms, even to the same member, and etcd works on a call whose caller has left. So a store
+that fell 150 ms behind was sent more, and up to twelve times as much.
+
+## What was done
+
+- A server has one read in flight. All the cells that ask meanwhile share the next. Its load on the store thus falls as the store slows.
+- It has at most four swaps in flight, and a call's 2 s begin with its turn.
+- A call is repeated only after three times the recent answer time, and each round waits twice as long, up to 0.8 s.
+- After a failure the next call of that kind waits a random pause that doubles, up to 0.8 s. A longer limit would come out of the 5 s once the store is back.
+
+These were measured together, and not one by one. The same eight servers now served every cell after 3.7 and 4.7 s.
+
+`benchmarks/etcd_restart.py` runs 270 real store clients against three etcd members of two cores each. The cells above the clients are a script. The runs alternated,
+on 32 cores with a load of 57 to 72, which stretches the times.
+
+| | Every cell served after | etcd's CPU for that |
+| --- | --- | --- |
+| 6b1ba53 | 20.6; 10.5; 16.2 s | 25.7; 14.8; 21.5 s |
+| Now | 7.1; 5.0; 3.8 s | 8.4; 6.7; 5.9 s |
+
+At a load of 14, one pair took 6.3 and 1.5 s. Afterwards the three members use 0.7 cores together, as before.
+
+## Passwords were worse
+
+I expected the pacing to be enough. With passwords on, no cell of 270 was served in 40 s, before it or after. Each server logged in at all three members, gave a login up after 1.8 s,
+and dropped its token whenever a call timed out. Each login is a bcrypt hash.
+
+Now one login, at the member that answers first, serves for all three, and is waited for. A token is blamed for a timeout only if a call without it is answered promptly.
+
+| bcrypt cost, and cores a member | Every cell served after | Load |
+| --- | --- | --- |
+| 10 (the default), 2 | 15.3 s | 44 |
+| The same, with a rest after a slow login that failed | 11.2 s | 45 |
+| 10, 1, without and with that rest | None in 40 s; 34 cells in 70 s | 67; 56 |
+| 4, 2 | 6.2; 3.9 s | 71; 55 |
+
+One core at the default cost still fails, and I did not trace why. My guess is that hashing starves the member until its connections count as broken. Spreading logins over the
+seconds that the fleet needs would delay every single restart too, so the manual asks for two cores and a low cost.
+
+## What it cost a failover
+
+The longest gap between a rider's tokens, on three real servers and three members, twice each, at a load of about 58:
+
+| The primary is killed, and | Gap |
+| --- | --- |
+| Nothing else | 0.16; 0.15 s |
+| The member in use is paused | 0.32; 0.25 s |
+| etcd's leader is killed | 1.24; 1.27 s |
+| Every member is paused for 3 s | 3.21; 3.16 s |
+
+## A quota alarm passed for a restore
+
+A member vouches for another's restart only if it has a quorum, which was asked of `/health`. That is 503 under any alarm. It is now asked with `exclude=NOSPACE`, which etcd's changelog dates to 3.4.16.
+
+## Commands on a small core
+
+`recover` asked each server once for each cell, all at once, and each call's 2 s ran while the command was busy with the others. Now a look asks each server once, 32 calls are open at most,
+and a call's time starts with its turn.
+
+One process played 270 admin ports with TLS, and the command was stopped for four fifths of the time. The load was 29 to 72.
+
+| Three runs each | 6b1ba53 | Now |
+| --- | --- | --- |
+| `recover --without s20` | Failed for all 270 cells, after 25 to 34 s | Done in 12 to 13 s |
+| `status` | Called running servers silent | 269 of 270 up, in 10 to 15 s |
+
+The price is that more than 32 servers which say nothing make a look slower, by 2 s for each 32.
+
+## The log of a waiting cell
+
+A server polls the others after each read, and their answers hold for 0.5 s. With a slow store they all lapsed between polls, so the log advised giving up every one. A claim still needs
+fresh answers. The explanation now counts a server as silent only if it has ignored a question for 1 s, and each reason is logged once.
