@@ -33,7 +33,7 @@ def test_a_drain_prefers_a_standby_that_has_room():
 
 def test_a_drain_passes_over_a_standby_that_never_gets_ready():
     sim = shared(running, RIDERS, max_batch=64)
-    sim.machines["s1"].node.cells[0]._get_ready = lambda now: "its verifier is slow"
+    sim.machines["s1"].node.cells[0]._lacking = lambda: "its verifier is slow"
     sim.faults.inject("drain")
     sim.run_until(lambda: sim.primary().name == "s2", 5, "the other standby to take the cell")
     sim.conclude()
@@ -164,7 +164,7 @@ def test_riders_who_hang_up_while_a_return_home_is_held_are_not_taken_for_phones
     home = sim.primary()
     sim.faults.inject("kill")()
     sim.run_until(lambda: home.process.alive, 1, "a restart", step_s=0.001)
-    home.node.cells[0]._get_ready = lambda *_: "its verifier is slow"
+    home.node.cells[0]._lacking = lambda *_: "its verifier is slow"
     sim.run_for(8)
     for phone in range(5):
         sim.riders[phone].phone.links.close()

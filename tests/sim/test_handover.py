@@ -168,11 +168,11 @@ def test_a_planned_handover_waits_until_its_successor_is_ready(monkeypatch):
     sim = running()
     old, lacking, asked = sim.primary(), ["its cache is cold"], []
 
-    def get_ready(cell, now):
+    def get_ready(cell):
         asked.append(cell.context.me.name)
         return lacking[0]
 
-    monkeypatch.setattr(Cell, "_get_ready", get_ready)
+    monkeypatch.setattr(Cell, "_lacking", get_ready)
     old.node.drain()
     sim.run_for(5)
     assert sim.primary() is old
