@@ -132,6 +132,16 @@ class Poisoned(Verifier):
         return super().verify(jobs)
 
 
+class CrashesOnOneServer(Verifier):
+    patience_s = 60  # so its server keeps the cell while it restarts
+
+    def verify(self, jobs):
+        sick = (flag := Path(self.engine.flag_file)).exists() and flag.read_text() == str(os.getppid())
+        if sick and any("crash" in job.request.prompt and job.position >= 5 for job in jobs):
+            os._exit(1)
+        return super().verify(jobs)
+
+
 class FewSequences(Verifier):
     cache_sequences = 16
 

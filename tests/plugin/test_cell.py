@@ -6,7 +6,7 @@ import re
 import psutil
 import pytest
 from msgspec.structs import replace
-from real_fleet import RealFleet, real_fleet, refusal, until
+from real_fleet import RealFleet, first_tokens, real_fleet, refusal, until
 from recorded import write_lines
 
 from draftcell.client import Request, RequestError, load_drafter, load_text
@@ -97,6 +97,15 @@ def test_a_request_that_breaks_the_engine_fails_alone(tmp_path, prompt):
         asyncio.run(run())
         assert all(server.running for server in fleet.servers.values())
         assert all(fleet.log(name).count("did not answer in") <= 2 for name in "abc")
+
+
+def test_a_reply_that_crashes_only_the_primarys_engine_is_finished_by_another(tmp_path):
+    model = ModelSettings(name=f"plugin:planted:CrashesOnOneServer:{tmp_path / 'flag'}", fixed_ms=10)
+    request = Request("crash", 1, 20, decoding=ENDLESS)
+    with real_fleet(tmp_path, model=model) as fleet:
+        (tmp_path / "flag").write_text(str(fleet.servers["a"].process.pid))
+        assert asyncio.run(first_tokens(fleet, request)) == target(request)
+        assert [fleet.log(name).count("the engine is starting again") for name in "abc"] == [2, 0, 0]
 
 
 def test_a_server_whose_engine_answers_nothing_stops_and_a_standby_carries_on(tmp_path):

@@ -411,23 +411,6 @@ def test_asking_again_for_a_reply_that_the_primarys_engine_fails_on_is_like_resu
     assert not again.all(wire.Error)
 
 
-def test_a_reply_that_crashes_the_primarys_engine_is_given_to_no_other():
-    sim, errors, request = with_one_sick_reply(cache=False)
-    fail_on(sim.primary(), request)
-    sim.primary().verifier.objection = lambda asked: CRASHES * (asked == request)
-    sim.run_for(1)
-    assert errors == [("bad_request", CRASHES)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it might cost another server's riders two restarts")
-def test_a_reply_that_crashes_only_the_primarys_engine_goes_on_elsewhere():
-    sim, errors, request = with_one_sick_reply(cache=False)
-    fail_on(sim.primary(), request)
-    sim.primary().verifier.objection = lambda asked: CRASHES * (asked == request)
-    sim.run_for(7)
-    assert errors == []
-
-
 @pytest.mark.parametrize("every", [False, True], ids=["one reply", "every reply"])
 @pytest.mark.parametrize("cache", [False, True])
 def test_a_reply_that_only_the_primarys_engine_fails_on_goes_on_without_lending(cache, every):
@@ -455,14 +438,98 @@ def test_a_reply_that_was_passed_on_outlives_the_only_standby():
     assert (errors, len(simulated.flowing(sim))) == ([], 6)
 
 
-def test_a_reply_that_no_helper_can_take_gets_its_error():
-    sim, errors, request = with_one_sick_reply(cache=True, lend=False)
-    for standby in sim.members()[1:]:
-        standby.node.resources.loop.runner.objection = lambda: "its engine makes no tokens"
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_no_helper_can_take_waits_for_one(cache):
+    sim, errors, request = with_one_sick_reply(cache, lend=False)
+    sim.run_until(lambda: service(sim).scheduler.running == 6, 10, "all to be admitted")
+    runners = [standby.node.resources.loop.runner for standby in sim.members()[1:]]
+    for runner in runners:
+        runner.objection = lambda: "its engine makes no tokens"
     sim.run_for(1)
     failed = fail_on(sim.primary(), request)
-    sim.run_for(7)
-    assert (errors, len(failed)) == ([("bad_request", "s0")], 2)
+    sim.run_for(20)  # so the standbys have archived it
+    assert (errors, len(failed)) == ([], 1)
+    (session,) = (
+        s.session
+        for s in service(sim).scheduler.seats.by_number.values()
+        if s.session and s.session.head.request == request
+    )
+    runners[1].objection, saved = str, len(session.tokens)
+    sim.run_for(5)
+    assert not errors and len(session.tokens) > saved
+
+
+def crash_on(sim, machine, request, restarts_s):
+    """The first batch that has the request, if only to prefill it, takes so long. Returns a list of that batch."""
+    crashes, submit = [], machine.verifier.submit
+
+    def crashing(jobs, done):
+        if not crashes and any(job.request == request and (job.check or job.prefill > 1) for job in jobs):
+            crashes.append(jobs)
+            machine.verifier.hang()
+            sim.world.call_at(sim.world.now + restarts_s, machine.verifier.wake)
+        submit(jobs, done)
+
+    fail_on(machine, request)
+    machine.verifier.submit = crashing
+    return crashes
+
+
+@pytest.fixture
+def all_errors(monkeypatch):
+    """Those with which any primary ends a reply."""
+    errors = []
+    monkeypatch.setattr("draftcell.engine.scheduler.Error", lambda *error: errors.append(error) or wire.Error(*error))
+    return errors
+
+
+@pytest.mark.parametrize("restarts_s", [0.1, 0.6, 4, 30])
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_crashes_only_the_primarys_engine_goes_on_elsewhere(cache, lend, restarts_s, all_errors):
+    sim, _, request = with_one_sick_reply(cache, lend=lend)
+    crashes = crash_on(sim, sim.primary(), request, restarts_s)
+    objection = (verifier := sim.primary().verifier).objection
+    verifier.objection = lambda asked: objection(asked) and CRASHES
+    sim.run_for(restarts_s + 10)
+    assert (all_errors, len(crashes), len(simulated.flowing(sim))) == ([], 1, 6)
+
+
+@pytest.mark.parametrize("restarts_s", [0.1, 0.6, 4, 30])
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_that_is_passed_on_crashes_one_helper_at_most_and_then_ends(cache, lend, restarts_s, all_errors):
+    sim, _, request = with_one_sick_reply(cache, lend=lend)
+    sim.run_until(lambda: service(sim).scheduler.running == 6, 10, "all to be admitted")
+    failed = fail_on(home := sim.primary(), request)
+    sim.run_until(lambda: failed, 2, "the failure", step_s=0.001)
+    crashes = [crash_on(sim, machine, request, restarts_s) for machine in sim.machines.values() if machine is not home]
+    for _ in range(int(restarts_s) + 10):
+        sim.run_for(1)
+        assert len(simulated.flowing(sim)) >= 5
+    assert (len(all_errors), sum(map(len, crashes))) == (1, 1)
+
+
+@pytest.mark.parametrize("cache", [False, True])
+def test_a_reply_outlasts_the_loss_of_the_helper_that_has_it_on_trial(cache, all_errors):
+    sim, _, request = with_one_sick_reply(cache)
+    fail_on(sim.primary(), request)
+    helpers = service(sim).helpers
+    sim.run_until(lambda: any(helpers.on_trial.values()), 3, "the trial", step_s=0.001)
+    (helper,) = helpers.on_trial.values()
+    sim.faults.kill(sim.machines[helper.name])
+    sim.run_for(5)
+    assert (all_errors, len(simulated.flowing(sim))) == ([], 6)
+
+
+@pytest.mark.parametrize("idle", [1, 2])
+def test_a_reply_is_tried_on_the_helper_with_fewest_riders(idle, all_errors):
+    riders = [{"count": 6, "reply_tokens": 3000, "cell": cell, "join_s": 900 * (cell == idle)} for cell in range(3)]
+    sim = simulated.running(*riders, lend=True, for_s=5)
+    seat = next(seat for seat in service(sim).scheduler.seats.by_number.values() if seat.running)
+    failed = {name: fail_on(machine, seat.session.head.request) for name, machine in sim.machines.items()}
+    sim.run_for(5)
+    assert (len(all_errors), [name for name in failed if failed[name]]) == (1, ["s0", sim.primary(idle).name])
 
 
 def test_a_helpers_late_mask_costs_one_turn_and_moves_no_text(monkeypatch):

@@ -244,7 +244,7 @@ class CellScheduler:
         waiting = seat.state is READY and session is not None and session.id == job.session
         if not (waiting and session and connection and (reason := self.verifier.objection(job.request))):
             return
-        if not self.placement.pass_on(seat.number, session, reason, now):
+        if not self.placement.pass_on(seat.number, session):
             self._acks.write(seat, NO_DRAFT, now, stamp(now))
             self.outbox.add_message(connection, Error(seat.ticket, "bad_request", reason))
             self.stop(seat, now)

@@ -22,7 +22,7 @@ from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
 from draftcell.protocol.lending import Borrow, Lent, Need, Offer
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, PROMISED_WAIT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
@@ -117,17 +117,13 @@ class Borrower:
             self._settle(lent.serial, believed(out.hashes, lent), lent.objections)
 
     def _send_passed_on(self, most: int, now: float) -> None:
-        """With no caches, any helper may check them. One that no helper has taken for too long is left to its home."""
-        placement, helpers, seats = self._scheduler.placement, self._helpers, self._scheduler.seats.running()
+        """With no caches, any helper may check them. The first is the one where a crash would hold up fewest riders."""
+        placement, helpers = self._scheduler.placement, self._helpers
         after_s, _ = hosting(placement.prefill.pace.batch_s, 0.0)
         due = placement.passed_on() & (self._scheduler.controller.waits_s(now) > after_s)
         able = [h for h in helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]
-        for helper in sorted(able, key=lambda helper: helper.stock.leaving) if due.any() else ():
+        for helper in sorted(able, key=lambda h: (h.stock.leaving, h.stock.sessions)) if due.any() else ():
             self._lend(helper, Room(most, helper.number, NO_LIMIT, due, due=True), now)
-        served_at = self._scheduler.controller.served_at
-        helpers.passed_on = {
-            key: at for key, at in helpers.passed_on.items() if now < max(at, served_at[seats[key]]) + PROMISED_RESUME_S
-        }
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
@@ -157,6 +153,8 @@ class Borrower:
             self._serial += 1
             hosted = (self._scheduler.placement.host == helper.number).item
             loans = [helper.loan(seat.number, job, hosted(seat.number), owner(seat.phone)) for seat, job in turns]
+            for _, job in turns if self._helpers.on_trial else ():
+                self._scheduler.placement.sent(job.session, helper)
             hashes = [loan.excerpt.whole for loan in loans]
             self._out[self._serial] = Out(helper, turns, hashes, now, now + _patience_s(offer), room.due)
             offered_at = offer.sent_at if offer else None
@@ -171,6 +169,7 @@ class Borrower:
             if seat.job is job and verdict.tokens:
                 helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
                 checked.append(seat.number)
+                self._helpers.on_trial.pop(job.session, None)
             elif seat.job is job and (reason := objections.get(job.session)) != "":
                 if reason:
                     self._helpers.objectors.setdefault(job.session, set()).add(helper.name)

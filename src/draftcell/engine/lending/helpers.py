@@ -65,6 +65,11 @@ class Helper:
         return self.stock.tokens_s > 0
 
     @property
+    def staying(self) -> bool:
+        """Its server answers and is not draining, though its engine may be starting again."""
+        return self.stock is not NO_STOCK and not self.stock.leaving
+
+    @property
     def idle(self) -> bool:
         """It has no riders, and is not filling its batches with this cell's turns."""
         return self.stock.idle and self.offered_at < self.polled_at - LATE_S
@@ -130,7 +135,8 @@ class Helpers:
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.objectors: dict[bytes, set[str]] = {}  # by session: those whose engines have failed on it
-        self.passed_on: dict[bytes, float] = {}  # those that the engine at home has failed on, and when
+        self.passed_on: set[bytes] = set()  # those that only the engine at home has failed on
+        self.on_trial: dict[bytes, Helper | None] = {}  # of those, the ones with no token since, and who has them
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}

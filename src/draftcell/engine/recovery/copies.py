@@ -119,6 +119,8 @@ class Copies:
         for column, seat, whole, reply, gaps, ranks in zip(
             columns.tolist(), *(table[columns].tolist() for table in tables), strict=True
         ):
+            if placement.suspect(seat):
+                continue
             roomy = [row for row in among if (room[row] >= whole if checked else free[row] >= gaps[row])]
             if checked and roomy:
                 overload_s = holdings.overload_s()[roomy]

@@ -225,9 +225,8 @@ class RecoveryGuard:
             return
         helpers.changed = False
         holdings = self._holdings = Holdings(placement, around.own, helpers.up(), around.lenders)
-        placement.stand_ins = [] if around.lenders else around.standbys
+        placement.stand_ins = around.lenders or around.standbys
         rehost(placement, holdings, now)
-        placement.take_back(now)
         if placement.homeless:
             placement.homeless = False
             placement.prefill.budget.refresh(now)

@@ -69,6 +69,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     favour[0, ~holdings.admitted & ~holdings.leaving[0]] = -3 * NEVER  # nothing says that its copies would suffice
     if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
+    favour[:, passed_on] += holdings.running[:, None]  # the riders that a crash would hold up
     favour[0, passed_on] = np.inf  # it is still the first of equals, if no other may check them
     room, chosen = holdings.room.copy(), np.flatnonzero(loose)
     # Newcomers last. Otherwise by deadline, then those that are warm somewhere, then the longest.

@@ -18,7 +18,7 @@ from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.engine.recovery.bounds import hosting, may_host
-from draftcell.models.base import CRASHES, NO_LIMIT, Job
+from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.erasures import owner
@@ -62,7 +62,7 @@ class Placement:
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.spilled = 0  # sessions whose turns overflow to other verifiers, if there are no caches
-        self.stand_ins: list[str] = []  # without lending, the standbys: they may check a reply that is passed on
+        self.stand_ins: list[str] = []  # may check a reply that is passed on, however slow they are
         self.prefill = prefill
         self._helpers = helpers
         self._left_s = left_s
@@ -166,6 +166,7 @@ class Placement:
             self.bring_home(seat)
             return
         self._send_away(seat, helper.number)
+        self.sent(text.entry.key, helper)
         helper.sessions += 1
         self._helpers.changed |= not helper.up
         self.hosted[seat] = cached
@@ -313,40 +314,44 @@ class Placement:
         if seat in self.texts and self.host[seat] == helper.number:
             self._unhost(seat)
 
-    def pass_on(self, seat: int, session: Session, reason: str, now: float) -> bool:
-        """The engine at home has failed on the session. False if that is the end of it, as no other is left to ask.
+    def pass_on(self, seat: int, session: Session) -> bool:
+        """The engine at home has failed on the session. False if that is the end of it, as another has failed too.
 
-        A request that has crashed a fresh engine all by itself would likely crash the next, so that is not put at risk.
+        It may crash every engine. So until it has had a token, it is on trial with one helper, however long that takes.
         """
         helpers = self._helpers
-        if helpers.objectors.pop(session.id, None) or reason == CRASHES:
-            helpers.passed_on.pop(session.id, None)
+        if helpers.objectors.pop(session.id, set()) - {HERE}:
             return False
-        helpers.objectors[session.id], helpers.passed_on[session.id] = {HERE}, now
+        helpers.objectors[session.id], helpers.on_trial[session.id] = {HERE}, None
+        helpers.passed_on.add(session.id)
         if seat in self.texts:
             self._unhost(seat)
         return True
 
+    def suspect(self, seat: int) -> bool:
+        """It may crash every engine, if only by its prefill, so no copy of it is made."""
+        key, helpers = self.texts[seat].entry.key, self._helpers
+        return key in helpers.on_trial or len(helpers.objectors.get(key, ())) >= MOST_OBJECTORS
+
+    def sent(self, session: bytes, helper: Helper) -> None:
+        if session in self._helpers.on_trial:
+            self._helpers.on_trial[session] = helper
+
     def passed_on(self) -> Flags:
-        """The seats that are kept from the engine at home, while another will have them."""
+        """The seats that are kept from the engine at home."""
         flags = np.zeros(MAX_SEATS, dtype=bool)
         if self._helpers.passed_on:
             seats = self._objected()
             flags[[seats[key] for key in self._helpers.passed_on]] = True
         return flags
 
-    def take_back(self, now: float) -> None:
-        """A text that was passed on waits at home while no helper can host it, but only for as long as a resume."""
-        self._objected()
-        hosted = {key: now for key in self._helpers.passed_on if self.host[self.seats[key]] != HOME}
-        since = self._helpers.passed_on | hosted
-        self._helpers.passed_on = {key: at for key, at in since.items() if now < at + PROMISED_RESUME_S}
-
     def _objected(self) -> Mapping[bytes, int]:
         """Forget the objections to sessions that have gone, and return the seats of all."""
         helpers, seats = self._helpers, self.seats if self.prefill.needed else self._running()
         left = helpers.objectors = {key: names for key, names in helpers.objectors.items() if key in seats}
-        helpers.passed_on = {key: at for key, at in helpers.passed_on.items() if left.get(key) == {HERE}}
+        helpers.passed_on = {key for key, names in left.items() if names == {HERE}}
+        trials = ((key, helper) for key, helper in helpers.on_trial.items() if key in helpers.passed_on)
+        helpers.on_trial = {key: helper if helper and helper.staying else None for key, helper in trials}
         return seats
 
     def barred(self, helper: Helper) -> list[int]:
@@ -357,7 +362,9 @@ class Placement:
         if not self._helpers.objectors:
             return []
         seats, left = self._objected(), self._helpers.objectors
-        return [seats[key] for key, names in left.items() if helper.name in names or len(names) >= MOST_OBJECTORS]
+        keys = [key for key, names in left.items() if helper.name in names or len(names) >= MOST_OBJECTORS]
+        keys += [key for key, trying in self._helpers.on_trial.items() if trying not in (None, helper)]
+        return [seats[key] for key in keys]
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
         """The helper made these seats' newest tokens, so it becomes the host of any whose host is now far behind."""
