@@ -1,7 +1,9 @@
 """A copy of one cell on a real data folder, and sessions to put in it."""
 
 import asyncio
+import os
 import shutil
+import signal
 from array import array
 from contextlib import asynccontextmanager, closing
 
@@ -125,3 +127,9 @@ def flip(path, place, bit=0):
 def used(path):
     """A file's bytes, without the zeros that a log has after its last write."""
     return path.read_bytes().rstrip(b"\0")
+
+
+def pause(child):
+    """Its other threads run on for a moment after the signal is sent."""
+    os.kill(child.pid, signal.SIGSTOP)
+    os.waitpid(child.pid, os.WUNTRACED)

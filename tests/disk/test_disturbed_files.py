@@ -15,6 +15,7 @@ from folders import (
     file_of,
     flip,
     opened,
+    pause,
     piece,
     reopened,
     started,
@@ -200,7 +201,7 @@ def restarts(path, disturb):
 @pytest.mark.parametrize("writer", [signal.SIGCONT, signal.SIGKILL], ids=["goes on", "dies"])
 def test_a_file_that_loses_its_contents_confirms_nothing_and_what_memory_holds_is_kept(tmp_path, cut, kind, writer):
     def during_a_write(folder, copy):
-        folder._writer.process.send_signal(signal.SIGSTOP)
+        pause(folder._writer.process)
         take(copy, LATER[0])
         cut(file_of(folder.path, kind))
         folder._writer.process.send_signal(writer)

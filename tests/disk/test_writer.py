@@ -9,7 +9,7 @@ from functools import partial
 
 import psutil
 import pytest
-from folders import no_restart, reopened
+from folders import no_restart, pause, reopened
 
 from draftcell.disk import cell_queue
 from draftcell.disk.folder import DataFolder
@@ -54,7 +54,7 @@ def run(path, steps):
 
 def test_nothing_is_reported_saved_while_it_stands_still(tmp_path):
     async def steps(writer, append, until_saved, saved):
-        writer.suspend()
+        pause(writer)
         append(ENTRIES)
         await asyncio.sleep(0.2)
         assert not saved
@@ -96,7 +96,7 @@ def test_a_write_during_which_it_ends_is_saved_once(tmp_path, monkeypatch, writt
         if written:  # but its answer is lost
             monkeypatch.setattr(cell_queue, "ANSWER_BYTES", 0)
         else:
-            writer.suspend()
+            pause(writer)
         append(ENTRIES)
         if not written:
             writer.kill()

@@ -143,13 +143,15 @@ class CellFiles:
         """Whether a restart would read these files, and no others."""
         return all(file.in_place() for file in self._files()) and not self._strangers()
 
+    def untouched(self, segments: bool) -> bool:
+        """A quicker look, at the logs and perhaps the segments. On a thread, each file costs a wait for the GIL."""
+        return bool(self._logs) and all(part.file.in_place() for part in (self._parts() if segments else self._logs))
+
     def mend(self, mend_top: Callable[[], object]) -> bool:
         """Check the files that something else has changed, and put back those that it took away. True if any was.
 
         It can be repeated after errors. A crash at any step leaves no less for a restart than there was before.
         """
-        if self._logs and self.in_place():
-            return False
         mend_top()
         self._make_folder()
         for log in self._logs:

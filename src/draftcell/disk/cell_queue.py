@@ -198,18 +198,19 @@ class CellQueue:
 
     def _commit(self, again: bool = False) -> None:
         """`again` means that the last try failed after its sync."""
-        self._mend()
+        count, entries, compaction = self._group()
+        looking = not all(self._waiting[number].entries for number in range(count))
+        self._mend(unless=not (again or looking) and self.files.untouched(segments=False))
         if not again:
-            count, entries, compaction = self._group()
             self.files.commit(entries, compaction)
             self._synced += [self._waiting.popleft() for _ in range(count)]
         self.files.tidy()
-        self._mend()
+        self._mend(unless=self.files.untouched(segments=True))
 
-    def _mend(self) -> None:
+    def _mend(self, unless: bool = False) -> None:
         if not self._room.is_set():
             raise OSError("its disk is full")
-        if self.files.mend(self._mend_top):
+        if not unless and self.files.mend(self._mend_top):
             self.written_again_at = time.monotonic()
             log.error("%s: something deleted, moved or replaced its files, so they were written again", self.files.path)
             if not self.files.in_place():

@@ -3,6 +3,8 @@
 That file is rows end to end. A later row for the same frame replaces an earlier one, and a size of 0 deletes it.
 """
 
+from bisect import bisect_left
+
 import numpy as np
 
 # `order` is the first four bytes of an id, and then the frame's place. `second` counts from the start of the span.
@@ -33,11 +35,11 @@ def merged(written: bytes) -> np.ndarray:
 
 def with_keys(rows: np.ndarray, keys: list[int]) -> list[Row]:
     firsts = np.array(keys, np.int64) * PLACES
-    starts, ends = rows["order"].searchsorted(firsts), rows["order"].searchsorted(firsts + (PLACES - 1))
+    starts, ends = rows["order"].searchsorted([firsts, firsts + (PLACES - 1)])
     return [row for each in (starts < ends).nonzero()[0] for row in rows[starts[each] : ends[each]].tolist()]
 
 
 def has_key(rows: np.ndarray, wanted: int) -> bool:
-    """Several times as fast as `with_keys`, for the search that every new session makes."""
-    at = (orders := rows["order"]).searchsorted(wanted * PLACES)
-    return bool(at < len(orders) and orders.item(at) // PLACES == wanted)
+    """For the search that every new session makes. Unlike `with_keys`, it keeps the GIL."""
+    at = bisect_left(orders := rows["order"].data, wanted * PLACES)
+    return at < len(orders) and orders[at] // PLACES == wanted
