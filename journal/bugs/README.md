@@ -30,10 +30,10 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
-| [One sick helper ended good replies](sick-helper-ends-good-replies.md) | partly fixed | the tester of expiry, and the tester of the clients |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [One sick helper ended good replies](sick-helper-ends-good-replies.md) | fixed | the tester of expiry, and the tester of the clients |
 | [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | fixed | the tester of expiry |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
