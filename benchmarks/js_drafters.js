@@ -4,7 +4,7 @@ import { NgramModel } from "/src/drafters/ngrams.js";
 import { ThreadDrafter } from "/src/drafters/thread.js";
 import { Phone } from "/src/index.js";
 
-const ROUND_TRIP_MS = 40;
+const ROUND_TRIP_MS = Number(location.hash.slice(1));
 const FAULTY = {
   stuck: { guess: () => new Promise(() => {}) },
   empty: { guess: () => [] },
@@ -23,16 +23,21 @@ const idsOf = (prompt) => prompt.split(" ").filter(Boolean).map(Number);
 /** For recorded text, whose prompts are ids. */
 async function replaying(url, arm) {
   const { tokenizer } = new NgramModel(await fileOf("ngrams"));
-  const settings = { kind: arm, tokenizer, promptTokens: 128, runtime: import.meta.resolve("onnxruntime-web") };
+  const settings = { tokenizer, promptTokens: 128, runtime: import.meta.resolve("onnxruntime-web") };
   const parts = async () => ({ settings, file: await fileOf(arm), encode: idsOf });
-  const drafter = arm === "none" ? null : (FAULTY[arm] ?? new ThreadDrafter(parts));
+  const drafter = arm === "none" ? null : (FAULTY[arm] ?? new ThreadDrafter(arm, parts));
   await drafter?.prepare?.("");
   const phone = new Phone({ servers: [url], credential: arm, drafter, WebSocket: Far });
   return (prompt) => phone.ask({ prompt, maxTokens: 96 });
 }
 
 async function chatting(url, arm) {
-  const client = await connect({ url, token: arm, drafter: arm === "none" ? null : (FAULTY[arm] ?? arm), WebSocket: Far });
+  const client = await connect({
+    url,
+    token: arm,
+    drafter: arm === "none" ? null : (FAULTY[arm] ?? arm),
+    WebSocket: Far,
+  });
   const system = { role: "system", content: (await client.prefixes()).help };
   if (!(await client.prepare({ messages: [system] })) && arm !== "none") throw new Error(`${arm} did not load`);
   return (content) => client.chat({ messages: [system, { role: "user", content }], maxTokens: 96 });

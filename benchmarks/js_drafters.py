@@ -1,4 +1,4 @@
-"""What each JavaScript drafter gains a rider in Chromium, 40 ms from a real cell. The drafters take turns at each question.
+"""What each JavaScript drafter gains a rider in Chromium, on real servers. The drafters take turns at each question.
 
 python benchmarks/js_drafters.py QUESTIONS TABLE ONNX --model NAME --system-file FILE [--corpus FILE]
 python benchmarks/js_drafters.py RECORDING TABLE ONNX [--corpus FILE] [--crowd 60]
@@ -65,14 +65,14 @@ for name in "asked", "table", "onnx", "--corpus", "--system-file":
     parser.add_argument(name, type=os.path.abspath)
 parser.add_argument("--model")
 parser.add_argument("--arms", nargs="+", choices=ARMS, default=ARMS[:3], help="ratios are to the first")
-for name, default in {"--crowd": 0, "--questions": 10, "--runs": 3, "--threads": 4}.items():
+for name, default in {"--crowd": 0, "--questions": 10, "--runs": 3, "--threads": 4, "--round-trip-ms": 40}.items():
     parser.add_argument(name, type=int, default=default)
 options = parser.parse_args()
 if options.model:
-    asked = Path(options.asked).read_text().splitlines()
+    asked, system = Path(options.asked).read_text().splitlines(), Path(options.system_file).read_text().strip()
     model = ModelSettings(name=options.model, threads=options.threads)
     published = {"ngrams": options.table, "drafter.onnx": options.onnx}
-    settings = {"model": model, "prefixes": {"help": Path(options.system_file).read_text().strip()}, "publish": published}
+    settings = {"model": model, "prefixes": {"help": system}, "publish": published}
 else:
     asked = list(load_recording(options.asked).prompts)
     settings = {"model": ModelSettings(replies=options.asked, max_batch=8 if options.crowd else 64)}
@@ -89,7 +89,7 @@ with TemporaryDirectory() as name, real_fleet(Path(name), corpus=options.corpus,
         browser = driver.chromium.launch(executable_path="/usr/bin/chromium")
         ours, others = pages = browser.new_page(), browser.new_page()
         for each in pages:
-            each.goto(f"http://127.0.0.1:{server.server_port}/example/")
+            each.goto(f"http://127.0.0.1:{server.server_port}/example/#{options.round_trip_ms}")
         address = fleet.settings.phone_url(fleet.settings.servers[0])
         others.evaluate(CALL, ["crowd", address, asked, options.crowd])
         measure(ours, address, asked)

@@ -63,9 +63,9 @@ export class Drafting {
     this.#busy = false;
   }
 
-  /** Turns that pass while a drafter is still loading are not held against it. */
+  /** Turns that pass while a drafter is still loading are not held against it, and a cheap one needs no rest. */
   turned(turnMs, won) {
-    if (!this.#drafter?.loading) this.rest.turned(turnMs, won);
+    if (!this.#drafter?.loading && !this.#drafter?.cheap) this.rest.turned(turnMs, won);
   }
 
   get #wanted() {

@@ -45,8 +45,8 @@ export interface RankedDrafter {
   guess(request: Request, tokens: number[], path: number[], signal: AbortSignal): Guess[] | Promise<Guess[]>;
 }
 
-/** While it says that it is `loading`, it is not asked. */
-export type Drafter = (ChainDrafter | RankedDrafter) & { readonly loading?: boolean };
+/** While it says that it is `loading`, it is not asked. Unless it is `cheap`, it rests when it wins nothing. */
+export type Drafter = (ChainDrafter | RankedDrafter) & { readonly loading?: boolean; readonly cheap?: boolean };
 
 export interface Cell {
   servers: readonly string[];

@@ -14,8 +14,8 @@ export function startDrafter(wanted, station, text) {
   demand(station.has(FILES[kind]), `the station publishes no ${FILES[kind]}: add it to [publish] in the fleet file`);
   demand(isCount(promptTokens) && promptTokens > 0, "promptTokens must be a whole number above 0");
 
-  return new ThreadDrafter(async (signal) => {
-    const settings = { kind, tokenizer: station.tokenizer, promptTokens, runtime: kind === "model" && urlOf(runtime) };
+  return new ThreadDrafter(kind, async (signal) => {
+    const settings = { tokenizer: station.tokenizer, promptTokens, runtime: kind === "model" && urlOf(runtime) };
     const [file, encode] = await Promise.all([station.file(FILES[kind], signal), encoder(station, text, signal)]);
     return { settings, file, encode };
   });

@@ -28,8 +28,9 @@ export class ThreadDrafter {
   #request = null;
 
   /** `fetchParts` gives the worker's `settings` and `file`, and `encode`, which splits a prompt. */
-  constructor(fetchParts) {
-    this.#loaded = this.#load(fetchParts)
+  constructor(kind, fetchParts) {
+    this.cheap = kind === "ngrams";
+    this.#loaded = this.#load(kind, fetchParts)
       .catch((error) => this.#end(error))
       .finally(() => (this.loading = false));
   }
@@ -57,7 +58,7 @@ export class ThreadDrafter {
     this.#ended.signal.throwIfAborted();
   }
 
-  async #load(fetchParts) {
+  async #load(kind, fetchParts) {
     const { settings, file, encode } = await fetchParts(this.#ended.signal);
     this.#ended.signal.throwIfAborted();
     this.#encode = encode;
@@ -65,7 +66,7 @@ export class ThreadDrafter {
       (answer) => this.#answer(answer),
       (error) => this.#end(error),
     );
-    await this.#call("load", [settings, file], [file]);
+    await this.#call("load", [{ kind, ...settings }, file], [file]);
   }
 
   #call(method, given, moved = []) {
