@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from js.test_same_as_python import publish
+from js.test_trip_help import page  # noqa: F401
 from model_tools import SMOL, need_models, save_tiny_model
 
 from draftcell.client import ChatMessage, Request, load_text
@@ -70,6 +71,25 @@ def test_it_reads_only_the_end_of_a_prompt_unless_it_has_prepared_the_start(js, 
     assert agreement(js, request, reply) > 0.7
     beyond_its_context, unknown_id = js("guess", {"text": "a", "seed": 1, "temperature": 0}, [[5] * 5000, [99_999]])
     assert (len(beyond_its_context), len(unknown_id)) == (0, 4)
+
+
+IN_A_PAGE = """async (request) => {
+  const { startDrafter } = await import("/src/drafters/published.js");
+  const { ModelText } = await import("/src/chat/text.js");
+  const [file, json] = ["arrayBuffer", "json"].map((as) => async (name) => (await fetch(`/published/${name}`))[as]());
+  const rules = await json("text.json");
+  const station = { file, json, has: () => true, tokenizer: rules.tokenizer };
+  return startDrafter("model", station, new ModelText(rules)).guess(request, [300], [301]);
+}"""
+
+
+def test_a_worker_in_chromium_guesses_as_one_in_node_does(js, tmp_path, page):  # noqa: F811
+    export(js, tmp_path)
+    js("draftWith", "model")
+    page.route("**/published/*", lambda route: route.fulfill(path=tmp_path / route.request.url.rpartition("/")[2]))
+    request = {"text": PROMPT, "seed": 1, "temperature": 1}
+    assert dict(page.evaluate(IN_A_PAGE, request)) == pytest.approx(dict(*js("guess", request, [[300, 301]])))
+    assert len(page.workers) == 1
 
 
 def test_a_drafter_of_another_tokenizer_is_refused(js, tmp_path):

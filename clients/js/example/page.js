@@ -102,7 +102,8 @@ async function start(setup) {
     client = await connect({ ...setup, drafter: { model: "model", none: null }[setup.drafter] });
   } catch (error) {
     say(`Failed: ${error.message}`);
-    keep({ setup: null });
+    if (tab.running && error.code === "unavailable") setTimeout(start, 2000, setup);
+    else keep({ setup: null });
   }
   showAll();
   if (!client) return;

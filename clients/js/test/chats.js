@@ -80,6 +80,15 @@ test("a published drafter that cannot load costs no reply", async (t) => {
   assert.deepEqual(reply.tokens, TARGET);
 });
 
+test("a download that breaks, or brings another file, is tried again", async (t) => {
+  const { fetch } = globalThis;
+  const { mock } = t.mock.method(globalThis, "fetch");
+  mock.mockImplementationOnce(() => Promise.reject(new TypeError("no signal")), 0);
+  mock.mockImplementationOnce((_, options) => fetch("data:,{}", options), 1);
+  assert.equal(await (await rider(t)).prepare(), true);
+  assert.equal(mock.callCount(), 4);
+});
+
 test("bad input is refused by name, and the client can still chat", async (t) => {
   const client = await rider(t);
   const tools = [{ name: "f" }];

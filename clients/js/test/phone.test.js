@@ -254,6 +254,13 @@ test("a drafter that wins a token in every fifth turn does not rest", async (t) 
   }
 });
 
+test("a cheap drafter never rests", async (t) => {
+  const script = new Script(t);
+  script.drafter.cheap = true;
+  const turns = Array.from({ length: 40 }, (_, position) => [wait(20), ack(A, position, [10], 4)]).flat();
+  await script.run(...admitted(), ...turns, { do: "draft", tokens: [11] });
+});
+
 test("a phone with no drafter gets its tokens", (t) =>
   new Script(t, null).run(...admitted(), ack(A, 0, [10], 4), sent(), { check: "tokens", final: [10] }));
 

@@ -7,7 +7,13 @@ import { decode, encode } from "../wire.js";
 const FIRST_TRY_MS = 3000;
 const RETRY_MS = 500;
 
-const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+function sleep(ms, signal) {
+  let timer;
+  return new Promise((wake) => {
+    timer = setTimeout(wake, ms);
+    signal?.addEventListener("abort", wake);
+  }).finally(() => clearTimeout(timer));
+}
 
 /** One try. It gives the server's answer, or else the `reason` why there was none. */
 function ask(WebSocket, url, find, withinMs) {
@@ -30,6 +36,7 @@ function ask(WebSocket, url, find, withinMs) {
 export class Station {
   #url;
   #files;
+  #patienceMs;
 
   static async find({ url, station, token, patienceMs, WebSocket }) {
     demand(
@@ -43,7 +50,7 @@ export class Station {
       const credential = checkToken(typeof token === "function" ? await token() : token, "token");
       const find = { type: "Find", version: 1, station, credential };
       const { data, silent, reason } = await ask(WebSocket, url, find, Math.min(tryMs, until - performance.now()));
-      if (data) return new Station(url, data);
+      if (data) return new Station(url, data, patienceMs);
       if (reason.startsWith("denied: ")) throw new PhoneError("denied", reason);
       if (silent) tryMs *= 2;
       const pauseMs = RETRY_MS * (1 + Math.random());
@@ -52,7 +59,8 @@ export class Station {
     }
   }
 
-  constructor(url, answer) {
+  constructor(url, answer, patienceMs) {
+    this.#patienceMs = patienceMs;
     try {
       const { station, cell, servers, model, tokenizer, files } = decode(answer);
       Object.assign(this, { name: station, cell, servers: noWeaker(servers, [url]), model, tokenizer });
@@ -60,7 +68,7 @@ export class Station {
     } catch (cause) {
       throw new PhoneError("unavailable", `${url} is not a draftcell server`, { cause });
     }
-    this.#url = url.replace(/^ws/, "http");
+    this.#url = url;
     if (this.servers.length > 0) return;
     const advice = "give each server a url in the fleet file";
     throw new PhoneError("unavailable", `the fleet names only addresses that are less safe than ${url}: ${advice}`);
@@ -75,17 +83,21 @@ export class Station {
     demand(this.has(name), `the station publishes no ${name}: add it to [publish] in the fleet file`);
     const [hash] = this.#files[name];
     const integrity = `sha256-${btoa(hash.replace(/../g, (byte) => String.fromCharCode(parseInt(byte, 16))))}`;
-    let cause;
-    for (const server of [this.#url, ...this.servers]) {
-      const url = new URL(server.replace(/^ws/, "http"));
+    const servers = [this.#url, ...this.servers];
+    for (let tries = 0, until; ; tries++) {
+      const url = new URL(servers[tries % servers.length].replace(/^ws/, "http"));
       url.searchParams.set("file", hash);
       try {
         return await (await fetch(url, { integrity, signal })).arrayBuffer();
-      } catch (error) {
-        cause ??= error;
+      } catch (cause) {
+        const pauseMs = RETRY_MS * 2 ** tries;
+        until ??= performance.now() + this.#patienceMs;
+        if (signal.aborted || performance.now() + pauseMs > until) {
+          throw new PhoneError("unavailable", `${name} could not be fetched: ${cause.message}`, { cause });
+        }
+        await sleep(pauseMs, signal);
       }
     }
-    throw new PhoneError("unavailable", `${name} could not be fetched: ${cause.message}`, { cause });
   }
 
   async json(name, signal) {

@@ -4,6 +4,8 @@ import { isCount } from "../wire.js";
 import { ThreadDrafter } from "./thread.js";
 
 const FILES = { ngrams: "ngrams", model: "drafter.onnx" };
+// Of a prompt's end, for its own n-grams. Splitting them holds the page's thread for about 20 ms.
+const COPIED_CHARS = 8192;
 
 /** `wanted` is the `drafter` option of `connect`. By default it is the table of n-grams, if there is one. */
 export function startDrafter(wanted, station, text) {
@@ -17,7 +19,7 @@ export function startDrafter(wanted, station, text) {
   return new ThreadDrafter(kind, async (signal) => {
     const settings = { tokenizer: station.tokenizer, promptTokens, runtime: kind === "model" && urlOf(runtime) };
     const [file, encode] = await Promise.all([station.file(FILES[kind], signal), encoder(station, text, signal)]);
-    return { settings, file, encode };
+    return { settings, file, encode: kind === "ngrams" ? (prompt) => encode(prompt.slice(-COPIED_CHARS)) : encode };
   });
 }
 
