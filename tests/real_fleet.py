@@ -57,10 +57,13 @@ class RealFleet:
         self._earlier_starts[name] = self.log(name).count(OPEN) if name in self._earlier_starts else 0
         self.servers[name] = self.children.start(name, *DRAFTCELL, "serve", *options)
 
-    def opened(self):
+    def opened(self, within_s=30):
         """Waits for the ports of every server that is starting. It may be a standby before they are open."""
         starts = self._earlier_starts.items()
-        until(lambda: all(self.log(name).count(OPEN) > n or not self.servers[name].running for name, n in starts))
+        until(
+            lambda: all(self.log(name).count(OPEN) > n or not self.servers[name].running for name, n in starts),
+            within_s,
+        )
 
     def kill(self, name):
         self.servers[name].process.kill()
@@ -106,7 +109,7 @@ class RealFleet:
 
 
 @contextmanager
-def real_fleet(folder, names="abc", secure=False, **changes):
+def real_fleet(folder, names="abc", secure=False, start_s=30, **changes):
     """One cell, at home on the first server, and served by the time that this yields."""
     with closing(Ports()) as ports, closing(Children(folder / "logs")) as children:
         fleet = RealFleet(folder, children, ports)
@@ -117,6 +120,7 @@ def real_fleet(folder, names="abc", secure=False, **changes):
         fleet.write(replace(settings, **changes))
         for name in names:
             fleet.start(name)
+        fleet.opened(start_s)
         fleet.settled(names[0])
         yield fleet
 

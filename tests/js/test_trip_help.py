@@ -115,6 +115,7 @@ def fleet(model, tmp_path, site):
     with real_fleet(
         tmp_path,
         secure=True,
+        start_s=300,
         model=ModelSettings(name=SMOL, threads=1),
         control=ControlSettings(policy="fifo", draft_length=1),
         cells=(CellSettings(id=0, home="a", station="Harrow-on-the-Hill"),),
