@@ -32,7 +32,7 @@ from draftcell.lab.scenario.spec import fleet_for, load_scenario
 from draftcell.models.load import load_drafter, load_text
 from draftcell.settings import ControlSettings, ModelSettings, PolicyName, cell_urls, save_fleet
 
-Drafts = Literal["none", "plain", "confident", "trees", "live"]
+Drafts = Literal["none", "plain", "confident", "trees", "live", "ngrams"]
 
 TURN_S, RESUME_S = 2.0, 5.0
 DOWN_S, CALM_S, HOME_WITHIN_S = 3.0, 8.0, 90.0
@@ -71,6 +71,15 @@ async def ride(client: Client, requests: Iterator[tuple[int, Recording]], tally:
                 if reply.tokens != recording.reply:
                     raise RuntimeError(f"the reply to {recording.prompt!r} ended early")
                 tally.seated -= 1
+
+
+async def lateness(seconds: float) -> float:
+    """Wait so long, and give the 99th percentile of how late the phones' loop ran."""
+    end, delays = time.monotonic() + seconds, []
+    while (began := time.monotonic()) < end:
+        await asyncio.sleep(0.02)
+        delays.append(time.monotonic() - began - 0.02)
+    return float(np.percentile(delays, 99))
 
 
 async def cause_faults(cluster: Cluster, tally: Tally) -> None:
@@ -132,11 +141,14 @@ def main(
     system_file: Path | None = None,
     questions: Path | None = None,
     corpus: Path | None = None,
+    table: Path | None = None,
+    repeats: int = 1,
     logs: Path | None = None,
 ) -> int:
     """`confident` drafts are chains with confidences. `live` runs the drafter itself, on the phones' cores.
 
-    `questions` has one on each line. Make the `corpus` with `draftcell samples`, from other questions.
+    `questions` has one on each line. Make the `corpus` with `draftcell samples`, from other questions, and
+    the `table` for `ngrams` drafts with `draftcell ngrams`. The kinds of draft take turns, `repeats` times.
     """
     system = system_file.read_text().strip() if system_file else system_prompt(system_tokens)
     recorded = recordings(system_tokens, questions.read_text().splitlines() if questions else QUESTIONS, system)
@@ -145,6 +157,8 @@ def main(
 
     def new_drafter(kind: Drafts):
         replay = RankedReplay(text.tokenizer, recorded, draft_steps_s, 4 if kind == "trees" else 1)
+        if kind == "ngrams":
+            return load_drafter(str(table), text=text)
         if kind == "live":
             return load_drafter(DRAFTER, 4)
         return None if kind == "none" else PlainReplay(replay) if kind == "plain" else replay
@@ -155,14 +169,17 @@ def main(
         async with asyncio.TaskGroup() as group:
             joins_s = np.linspace(0, warmup_s / 2, count)
             riders = [group.create_task(ride(c, requests, tally, at)) for c, at in zip(clients, joins_s, strict=True)]
-            await asyncio.sleep(warmup_s + seconds)
+            late_s = await lateness(warmup_s + seconds)
             end = time.monotonic()
             if faults:
                 await cause_faults(cluster, tally)
             for rider in riders:
                 rider.cancel()
         line, kept = summary(tally, end - seconds, end)
-        print(f"{policy} {kind} {count} phones: {line}", flush=True)
+        print(
+            f"{policy} {kind} {count} phones: {line}; load {os.getloadavg()[0]:.0f}, p99 late {late_s:.3f} s",
+            flush=True,
+        )
         return kept
 
     async def run(folder: Path) -> bool:
@@ -179,7 +196,7 @@ def main(
                 async with asyncio.timeout(HOME_WITHIN_S):  # a server serves before its corpus is indexed
                     while corpus and not all("guessing from" in s.log.read_text() for s in cluster.servers.values()):
                         await asyncio.sleep(0.5)
-                return all([await measure(cluster, *run) for run in itertools.product(phones, drafts)])
+                return all([await measure(cluster, *run) for run in itertools.product(phones, drafts * repeats)])
 
     with tempfile.TemporaryDirectory() as folder:
         return 0 if asyncio.run(run(Path(folder))) else 1

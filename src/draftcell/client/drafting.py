@@ -55,6 +55,7 @@ class Drafting(ABC):
         self._request = request
         self._grew = grew
         self._broken = False
+        self._may_rest = True
         self._stamp = 0
         self._acked_at = self._alive_at = 0.0
         self._timed_at = -inf  # when the last draft with a stamp was sent
@@ -72,7 +73,7 @@ class Drafting(ABC):
         """`new` has become final at the end of `reply`. A shown draft also pays if it is still ahead."""
         won, now = self.count(new), self._clock.time()
         self._advance(reply, new)
-        if self._wanted:
+        if self._wanted and self._may_rest:
             self._pace.rest.turned(now, now - self._acked_at, won + bool(self.least_ahead and self.tokens))
 
     def count(self, new: list[int]) -> int:

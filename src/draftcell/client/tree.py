@@ -38,6 +38,7 @@ class Tree(Drafting):
     ) -> None:
         super().__init__(clock, pace, links, request, grew)
         self._drafter = drafter
+        self._may_rest = not getattr(drafter, "cheap", False)
         self._reply: Sequence[int] = ()
         self._order = TreeOrder(draft_max=self._head_start)
         self._answers: dict[Path, Guesses] = {}  # every step taken, even on branches that this order leaves out

@@ -29,6 +29,7 @@ SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # so that even a failed loan seldom eats into the reserve
 MOVE_PRICE = 0.5  # tokens for moving a session to another verifier that has a cache, which must catch up
+FEW_SEATS = 4  # are planned for at once, since two plans at the usual pace would take half of a short reply
 NO_VERIFIER = -1
 SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, which varies
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
@@ -44,6 +45,7 @@ class Flow(Controller):
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
         self._steady = False
+        self._news = False  # a phone has come, or sent its first draft
         self._planned_beat_s = 0.0
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
@@ -56,12 +58,14 @@ class Flow(Controller):
         super().seat(seat, phone, now)
         self.bidders[seat] = Bidder(seat, self.market, self._auction, self.drafts[seat], now, now)
         self._grants.forecast.ordered(seat, 0, now)
+        self._news = True
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
         self._auction.withdraw([seat])
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
+        self._news = self._news or not self.estimates.timed[seat]
         super().drafted(seat, now, held, draft, size)
         self.bidders[seat].overdue_s = 0.0
         if self.waiting[seat]:
@@ -178,6 +182,10 @@ class Flow(Controller):
 
     def plan(self, now: float) -> None:
         self._ticked_at = now
+        news, self._news = self._news, False
+        if news and not self.uplink.padded and np.count_nonzero(self.seated) <= FEW_SEATS:
+            self._planned_at, self._planning = now, self._plan_steps(now)
+            list(self._planning)
         every_s = STEADY_PLAN_EVERY_S if self._steady or self.market.hurried else PLAN_EVERY_S
         if self._steady and self._still():
             every_s = STILL_PLAN_EVERY_S

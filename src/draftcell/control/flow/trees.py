@@ -18,7 +18,7 @@ HASTY_PRICES = 1.0, 1.2
 MOST_RIPE = 0.98
 LONGEST_RUN = 2.5  # a tree that stays promising may take this many times the planned steps
 TOP_UP_TOKENS = 0.1  # the least gain that is worth another message
-FILLER_LEAST = 0.1
+FILLER_LEAST = 0.02
 
 
 def plan_trees(

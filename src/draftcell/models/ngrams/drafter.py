@@ -90,6 +90,8 @@ def _ranked(chances: dict[int, float]) -> Guesses:
 class NgramDrafter:
     """One phone's drafter; many may share a table. It copies from the prompt too if `text` can encode."""
 
+    cheap = True  # so it never rests, which would save next to nothing
+
     def __init__(self, table: Table, text: Text | None = None) -> None:
         self.tokenizer = table.tokenizer
         self._table = table
