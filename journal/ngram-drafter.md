@@ -52,6 +52,11 @@ A model's drafter in Python still draws all, which is small beside its step. Agr
 
 **Not done:** a lone rider's draft races the verifier, which never waits for it, so many turns give one token. At 80 ms the gain falls to 49%. Where the round trip is well under a batch, waiting for the draft might gain more. Cells of five or more phones still plan at the usual pace.
 
+## Beside the server's guesses
+
+[The manual](../docs/performance.md#drafters) has the figures. A table from the server's own corpus adds nothing. On the real model a lone rider was slower with both than with the server's alone in all three pairs of runs,
+by 9% to 21%, though the machine's speed drifted by more than that. The merge may count the same evidence twice, and so check too many tokens. That is a guess, and needs a quiet machine.
+
 ## A drafter that fails must not slow its reply
 
 Errors were already caught, and I assumed that this was enough. It was not: `flow` remembered the quick drafter, and kept giving up that phone's turns to wait for it.

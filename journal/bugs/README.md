@@ -52,6 +52,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | fixed | [the last check of the promises](../promise-checks.md) |
 | [Adopting a store from an outdated folder brought back the old model](adopting-from-an-outdated-folder.md) | fixed | the review of 0.3.0 |
 | [`status` advised a command that was refused](advice-that-recover-refused.md) | fixed | the tester of the operator's tools |
+| [Streams were garbled, held back, or passed for whole](streams-behind-a-proxy.md) | fixed | the review of 0.4.0 |
 | [The gateway logged its API key](api-key-in-the-log.md) | fixed | the review of 0.3.0 |
 | [An ask that raised left the phone busy for good](ask-that-raises.md) | fixed | the third tester of the clients |
 | [A fleet file could choose a policy that broke the 2 s](baseline-policy-drops-the-deadlines.md) | fixed | the review of 0.3.0 |
