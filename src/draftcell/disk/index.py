@@ -39,7 +39,9 @@ def with_keys(rows: np.ndarray, keys: list[int]) -> list[Row]:
     return [row for each in (starts < ends).nonzero()[0] for row in rows[starts[each] : ends[each]].tolist()]
 
 
-def has_key(rows: np.ndarray, wanted: int) -> bool:
+def with_key(rows: np.ndarray, wanted: int) -> list[Row]:
     """For the search that every new session makes. Unlike `with_keys`, it keeps the GIL."""
-    at = bisect_left(orders := rows["order"].data, wanted * PLACES)
-    return at < len(orders) and orders[at] // PLACES == wanted
+    start = end = bisect_left(orders := rows["order"].data, wanted * PLACES)
+    while end < len(orders) and orders[end] // PLACES == wanted:
+        end += 1
+    return rows[start:end].tolist() if start < end else []

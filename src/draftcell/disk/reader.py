@@ -24,9 +24,7 @@ class SegmentReader:
 
     def find(self, session: bytes) -> Piece | None:
         key = index.key(session)
-        if not any(index.has_key(segment.rows, key) for segment in self._files.segments):
-            return None
-        found = self._read(lambda segment: index.with_keys(segment.rows, [key]))
+        found = self._read(lambda segment: index.with_key(segment.rows, key))
         return next((piece for piece in found if piece.session == session), None)
 
     def totals(self) -> Totals:
