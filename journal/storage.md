@@ -1,5 +1,7 @@
 # The data folder's engine
 
+[Frames](frames.md) have since replaced SQLite.
+
 ## The problem
 
 No ack leaves until its batch is synced on three disks, so the time of one small write is added to every phone's round trip. A batch

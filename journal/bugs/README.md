@@ -20,19 +20,20 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
-| [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | partly fixed | the tester of the operator's procedures |
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
 | [A drain made a rider wait for the last token of a reply](last-verdict-lost-in-a-handover.md) | partly fixed | the second tester of the budget |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
 | [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | partly fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
-| [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | partly fixed | the fourth tester of the core |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | fixed | the tester of the operator's procedures |
+| [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | fixed | the fourth tester of the core |
+| [A program that read the data folder stopped expired text from being deleted](../frames.md) | fixed | the review of 0.4.0 |
 | [One sick helper ended good replies](sick-helper-ends-good-replies.md) | fixed | the tester of expiry, and the tester of the clients |
 | [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | fixed | the review of 0.3.0, and for the second case the simulator's random faults |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | fixed | the tester of expiry |

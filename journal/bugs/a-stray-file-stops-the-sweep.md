@@ -8,3 +8,5 @@ An operator packed a folder that had been set aside into `corrupt-....tgz`, besi
 deleted, and `erase` exited with 1 for every rider.
 
 The sweep now deletes a file or a link of that name as it does a folder, since it may hold the same text. It follows no link. The test is in `tests/storage/test_damaged_index.py`. This costs nothing.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

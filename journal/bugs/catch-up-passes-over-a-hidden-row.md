@@ -28,3 +28,5 @@ The simulator's disk fails any run in which a sound archive is accused.
 ## What it cost
 
 Each such read counts its rows and the sessions in memory. It reads nothing more from the disk. The time was not measured.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

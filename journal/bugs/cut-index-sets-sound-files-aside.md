@@ -29,3 +29,5 @@ One more open file. When a writer dies, the loop reads the logs once.
 
 The first fix mended only an index that was emptied. One that is cut in the middle keeps its header, so SQLite trusted it and read old pages, which passed for damage. The header is now zeroed
 before the file is grown back, and SQLite builds the index again. A cut inside one of the server's own calls into SQLite [still kills it](files-overwritten-in-place.md), as a crash would.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

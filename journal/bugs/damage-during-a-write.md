@@ -35,3 +35,5 @@ A copy of the log, usually up to 4 MB, is kept in memory.
 - Comparing only the log's header and its last frame is cheaper, but misses damage in the middle, in the write's own frames, and in the main file.
 - Each file is read back only as far as 16 MiB. Beyond that a cut is still found, but bytes that are overwritten during a write are left to the checksums of the next read or start.
 - So are bytes of a segment that are overwritten during the server's own `pwrite` to it. Its sync is outside that window.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

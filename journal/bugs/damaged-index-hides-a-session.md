@@ -43,3 +43,5 @@ each unknown `Resume` took 55 ms. Once the start's check is done, such a request
 
 Checking the neighbours after every search that misses was dropped, since new sessions would pay for it too: 350 µs against 14. Finding the neighbours' ids and then looking those up
 missed rows that were out of order, and so did the test of whether the writer had deleted a row.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

@@ -44,3 +44,5 @@ Nearly all of that is one `stat` for each segment. Watching the folder's own tim
   The checks now count only if the copy is still in place, and a test deletes it at that moment.
 - The engine's trial record is not written again. The next start repeats the trial.
 - Finished sessions that are in no memory are set aside with a file whose contents are damaged, even those in other files. They come back from the other servers, unless those were damaged too.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

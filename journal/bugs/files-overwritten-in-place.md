@@ -1,6 +1,6 @@
 # Files that were overwritten in place killed a server before it had saved its memory
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the operator's procedures
 
@@ -27,8 +27,12 @@ further files sets those aside too, for up to 2 s.
 
 One more `stat` for each read of the archive, and two for each write.
 
-## What is left
+## What was left in 0.4.0
 
 A cut that lands inside one of the server's own calls into SQLite still kills it, as a crash would. Closing that needs an index in private memory, which SQLite offers only to a single process, so the writer
 process would have to go. A handler for SIGBUS could grow the index back, but the call would then go on with zeros where it had looked pages up, and a crash is safer than a wrong read.
 The other servers hold the same text, so nothing is lost unless every holder's files are cut inside such a call. The case `inside_a_read` in the same file shows it, and is expected to fail.
+
+## How it ended
+
+The folder [left SQLite](../frames.md), and maps no file. `test_so_it_is_if_every_file_is_cut_inside_a_read` and its neighbours in `tests/disk/test_disturbed_files.py` replace the tests above.

@@ -43,9 +43,16 @@ Such a server restarts once more, which ends a drain, and checks its whole archi
 Moving files needs no room on some file systems. A corrupt folder was then set aside, nothing could be taken back, and a recovery went on with the empty copy. With the other two disks blank, 28 of 69 replies were lost.
 A start now leaves a corrupt folder as it is while the disk is full (`test_a_corrupt_folder_is_left_as_it_is_until_there_is_room_to_take_its_sound_sessions_back`). A disk with over 1 MiB free, but too little for a second copy, can still lose them so.
 
-## What is left
+## What was left in 0.4.0
 
 The server still refuses to start, and keeps its files, if they are of format 1, have lost their stamp or predate a switch of model. Each of those needs room for a copy.
 
 It also refuses if they are corrupt. To start empty was built, and worked on real servers. It was dropped because a start with room [takes back every sound session](one-bad-byte-costs-a-folder.md), and those may be the last copy.
 An empty answer would let a recovery go on without them, so the cell waits for room or for `recover --without`. A true fix would read the sound sessions in place. `test_the_sound_sessions_of_a_corrupt_folder_are_given` in `tests/storage/test_full_disk.py` is expected to fail.
+
+## What is left
+
+Since the folder [left SQLite](../frames.md), a start writes nothing. So a full disk no longer stops one whose folder is damaged or has lost its stamp, and the server goes on without a restart once there is room.
+On a full tmpfs, a folder with a bad bit and no index gave 299 of its 300 sessions. The tests are now in `tests/disk/test_full_disk.py`, and none is expected to fail.
+
+The first start after an upgrade still needs room, to convert the folder. It says so and loses nothing. So does a start that must set sessions aside after a switch of model.

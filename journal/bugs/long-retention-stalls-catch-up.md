@@ -21,7 +21,7 @@ A walk takes about 1,000 sessions a step in the same way.
 
 ## The test
 
-`tests/storage/test_long_retention.py` counts the queries. On real processes, an empty disk caught up with 85,000 sessions of one day in 8 s, and the longest wait was 0.3 s.
+`tests/disk/test_long_retention.py` counts the queries. On real processes, an empty disk caught up with 85,000 sessions of one day in 8 s, and the longest wait was 0.3 s.
 
 ## What it cost
 

@@ -38,3 +38,5 @@ SQLite's `-shm` file has the count of frames, and would need no new file. But pe
 
 Syncing `last-write` with each commit would double the syncs. So after a power cut, a log that also loses only its last 5 s goes unreported, as does a whole folder that is rolled back. No check of one disk can
 find the latter, which is why a restarted disk must not vouch for a cell.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

@@ -1,6 +1,6 @@
 # One bad byte made a server discard every session
 
-State: partly fixed
+State: fixed
 
 Found by: the fourth tester of the core
 
@@ -51,9 +51,13 @@ On real processes, the tester's two cases with three servers lose nothing. That 
 
 Such a start writes the sound sessions again, and needs room for a second copy of them.
 
-## What is left
+## What was left in 0.4.0
 
 The server answers nobody meanwhile, and a recovery waits for it. With 100,000 sessions, replies resumed 9.4 and 11.2 s after a power cut, where an emptied server had cost 1.8 s. The fix stays, since a wait is better than a loss.
 `test_a_start_does_not_wait_for_every_sound_session_to_be_written` is expected to fail.
 
 What lies behind an unreadable page of SQLite's is still lost to this copy, and so is all of it if that file is cut short, or its header, its schema or every entry of its log is damaged. A bad log entry also costs the running sessions that began in it, or that share a prefix which it holds.
+
+## How it ended
+
+The folder [left SQLite](../frames.md). A start reads the sound frames in place, and each session has its own. `tests/disk/test_any_damage.py` and `test_damage.py` replace the tests above.

@@ -18,7 +18,7 @@ After SIGTERM it exits instead. The next start takes the sessions back.
 
 ## The test
 
-`test_a_server_that_finds_damage_after_sigterm_stops` in `tests/storage/test_damaged_server.py`.
+`test_a_server_that_finds_damage_after_sigterm_stops` in `tests/disk/test_damaged_server.py`.
 
 ## What it cost
 

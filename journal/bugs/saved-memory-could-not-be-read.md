@@ -26,3 +26,5 @@ would give up the other sessions and cells too.
 ## What it cost
 
 Nothing.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.

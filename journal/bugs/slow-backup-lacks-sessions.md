@@ -27,3 +27,5 @@ That alone left 15 replies missing, since the old pages also repeated rows, and 
 ## What it cost
 
 Each start scans the index once. A row that goes while the server runs is found only at its next start.
+
+The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.
