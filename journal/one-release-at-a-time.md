@@ -41,3 +41,24 @@ After a restart every census needs all of a cell's candidates, so one dead serve
 - **The fleet file.** The name would outlive the upgrade. Long after that server had returned, a power cut could then go on without a disk that held acknowledged tokens.
 - **A note in the store,** good for the first census only. A restored snapshot brings the note back with the old record, to the same end.
 - **A command that runs during the restart.** `draftcell upgrade` repeats `recover`'s call to each cell that waits for nobody else. Nothing is stored, so nothing can apply later. It refuses a name that answers, and its exit code is the upgrade's check.
+
+## What the restart costs
+
+`benchmarks/upgrade.py` follows the changelog on ten real servers with etcd, under 300 phones of 0.4.0. The machine's 32 cores had a load of 11 to 22. Every token was right in each run, and was still saved after the dead server had returned.
+
+| | Replies | `upgrade` ended after | The longest wait, from the best cell to the worst |
+| --- | --- | --- | --- |
+| No dead server | 2,100 | 1.8 s | 2.1 to 2.3 s |
+| One dead | 2,322 | 4.7 s | 2.3 to 5.0 s |
+| One dead, again | 2,324 | 4.8 s | 2.6 to 5.3 s |
+
+An earlier run with one dead, 150 phones and a load of 45 had waits of 3.9 to 6.2 s.
+
+That is the price of a command. A restarted server that leads no cell keeps its ports shut for up to 3 s, so that weak phones reach the primary first, and until then it cannot be told who is dead. A note in the store would have saved that time.
+
+Those folders were small. Converting 100,000 sessions, which were 35 MB, took 4.1 s of one core, and that adds to the wait.
+
+## Checking the conversion
+
+`tests/released/record.py` takes real servers of each release through one history, and keeps their folders and records at 15 moments in all. The tests start today's servers on those, and look only at what phones are served and what the files hold.
+I had labelled two erased replies as due to return, after both disks that knew of the erasure were blanked. The servers kept them erased, and were right: 0.3.0 already wrote erasures into the cell's record.

@@ -9,8 +9,10 @@ for at most how many seconds of service it had been left alone.
 - `uneven`: a rider was erased while c was dead, so c still has that text, and lacks later replies.
 - `forked`: a and b were put back to `stopped`, and recovered without c, which had run on.
 - `lines`: c has come back from that, so every folder has several lines.
+- `erased-on-a-fork`: they went on from `forked`, and erased a rider whose reply on c has a later second.
+- `blanked`: of b130ed3. While c was dead, a and b began again at second 0, with blank disks and an older record.
 
-860d88a had no `erase`, and only 6b1ba53 has lines.
+860d88a had no `erase`, and only 6b1ba53 has lines. `formatN.tar.gz` are single moments, made by 6b1ba53's `record.py`.
 """
 
 import asyncio
@@ -105,6 +107,8 @@ def live():
     served(2)
     stop("c")
     served(1)
+    time.sleep(3)  # until the record has dropped c
+    before_erasing = (folder / "records.sqlite").read_bytes()
     for phone in ("gone0", "gone1"):
         print(fleet.run("erase", phone))
     for row in rows:
@@ -113,6 +117,18 @@ def live():
     ask("gone", "finished", 12, count=1)
     stop("ab")
     keep("uneven")
+    if COMMIT == "b130ed3":
+        del rows[-1]
+        for name in "ab":
+            shutil.rmtree(folder / name)
+        (folder / "records.sqlite").write_bytes(before_erasing)
+        for row in rows:  # nothing remembers the erasure now
+            row["fate"] = row["fate"].replace("erased", "archived")
+        start("ab")
+        served(1)
+        ask("rider", "finished", 12)
+        stop("ab")
+        keep("blanked")
     if not LINES:
         return
     start()
@@ -133,6 +149,20 @@ def live():
     served(2)
     ask("rider", "running", 200, 20, then=stop)
     keep("lines")
+    del rows[-3:]
+    for name in "abc":
+        shutil.rmtree(folder / name)
+        shutil.copytree(kept / "forked" / name, folder / name)
+    shutil.copy(kept / "forked/records.sqlite", folder)
+    start("ab")
+    assert fleet.run("recover", "--without", "c").returncode == 0
+    print(fleet.run("erase", "rider0"))
+    for row in rows:
+        row["fate"] = "erased" if row["phone"] == "rider0" else row["fate"]
+    time.sleep(2)
+    ask("rider", "finished", 12)
+    stop("ab")
+    keep("erased-on-a-fork")
 
 
 with tempfile.TemporaryDirectory() as name:

@@ -24,7 +24,8 @@ from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.protocol.phone import Request, session_id
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 
-ERASING = [*(f"{commit}/uneven" for commit in ("7c6e92c", "b130ed3", "6b1ba53")), "6b1ba53/forked", "6b1ba53/lines"]
+UNEVEN = [f"{commit}/uneven" for commit in ("7c6e92c", "b130ed3", "6b1ba53")]
+FORKS = ["b130ed3/blanked", "6b1ba53/forked", "6b1ba53/erased-on-a-fork"]
 PLAIN = [f"{commit}/{end}" for commit in ("860d88a", "7c6e92c", "b130ed3", "6b1ba53") for end in ("killed", "stopped")]
 CHANGES = {"mkdir", "write", "pwrite", "ftruncate", "fsync", "fdatasync", "rename", "replace", "unlink", "rmdir"}
 KILLED = 9
@@ -109,7 +110,7 @@ def check_cell(fleet):
 
 
 @pytest.mark.cluster
-@at(*PLAIN, *ERASING)
+@at(*PLAIN, *UNEVEN, *FORKS, "6b1ba53/lines")
 def test_every_live_reply_resumes_and_no_other_also_after_a_power_cut(fleet):
     start(fleet)
     check(saved(fleet), fleet.replies)
@@ -120,7 +121,7 @@ def test_every_live_reply_resumes_and_no_other_also_after_a_power_cut(fleet):
 
 
 @pytest.mark.cluster
-@at(*ERASING[:-1])
+@at(*UNEVEN, *FORKS)
 def test_a_server_that_was_dead_in_the_upgrade_brings_back_no_erased_text_and_takes_no_other(fleet):
     for name in "ab":
         fleet.start(name)
