@@ -55,7 +55,10 @@ A model's drafter in Python still draws all, which is small beside its step. Agr
 ## Beside the server's guesses
 
 [The manual](../docs/performance.md#drafters) has the figures. A table from the server's own corpus adds nothing. On the real model a lone rider was slower with both than with the server's alone in all three pairs of runs,
-by 9% to 21%, though the machine's speed drifted by more than that. The merge may count the same evidence twice, and so check too many tokens. That is a guess, and needs a quiet machine.
+by 9% to 21%, though the machine's speed drifted by more than that. I guessed that the merge counts the same evidence twice.
+Four more pairs, at a load of 68 to 84, gave +1%, 0%, +2% and −14%, which does not bear that out. It needs a quiet machine.
+
+A table that is always wrong never rests either. With 40 streams on the stand-in it doubled the gateway's CPU, from 0.7 to 1.4 s for 4,000 tokens, and replies took 3.3 to 4.0 s against 3.3 to 3.6, in five pairs.
 
 ## A drafter that fails must not slow its reply
 

@@ -31,6 +31,8 @@ With SmolLM2-360M, `openai-agents` 0.30 and `ai` 6.0 each ran a tool, whole and 
   So the test with nothing changed but the URL and the model uses a cell that recites its reply.
 - The `openai` SDK raises only for an event with a nested `error`, though its own type for that event is flat. The event has both.
 
+Streamed from the stand-in, in single runs at a load of about 54, a response of 60 tokens to a 16 kB prompt took 1.95 s, and a chat completion 1.91. With 200 at once, of 40 tokens, the medians were 4.6 and 5.3 s.
+
 ## Health
 
 | Option | Verdict |
