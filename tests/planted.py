@@ -8,8 +8,11 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from multiprocessing import Pool
 
+from draftcell.cell.erasures.store import ErasureStore
 from draftcell.lab.sim.chaos import run_seed
+from draftcell.lab.sim.world import Process
 from draftcell.replication import claims, quorum
+from draftcell.replication.ageing import Ageing
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.election import Election
 from draftcell.replication.in_sync import InSyncSet
@@ -20,6 +23,8 @@ from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.standby import Standby
 from draftcell.replication.stored_record import StoredRecord
+from draftcell.sessions import lines
+from draftcell.sessions.table import Table
 
 ANY_RECORD = [
     (Membership._read, "record.epoch >= self.record.epoch", "record.epoch == self.record.epoch"),
@@ -90,6 +95,20 @@ BUGS = {
     ],
     "a new log that leaves out running sessions": [(SessionLog._compact, "[*rewritten, *pieces]", "[]")],
 }
+# Only a history of restores is likely to show these.
+OF_HISTORIES = {
+    "a recovery that is not dated": [(Process.date, "self._world.date() + self.date_error_s", "0")],
+    "one line for every founding": [(lines.draw, "repr(entropy)", "''")],
+    "a young line that closes the others": [(lines.closing, "<= retention_s", "<= 1")],
+    "a line that never closes the others": [(lines.closing, "second_of(now) <= retention_s", "True")],
+    "earlier lines that do not age": [(lines.ticked, "clock + 1,", "clock + (line == own),")],
+    "a merge that takes the earlier stamp": [(lines.later, "max(ours, theirs)", "min(ours, theirs)")],
+    "a merge that ignores clocks and marks": [(Ageing.meet, "self._take(theirs)", "pass")],
+    "erasures in the store that are ignored": [(ErasureStore._compare, "self._erasures.add(stored.packed)", "")],
+    "a session that names no erasure": [(Table.erased, "copy.named", "b''")],
+    "a bad bit that costs the log": [(SessionLog._replay, "in stored.entries:", "in stored.entries * stored.intact:")],
+}
+BUGS |= OF_HISTORIES
 
 
 @contextmanager
@@ -119,7 +138,11 @@ def caught(bug, seed, only=None):
 if __name__ == "__main__":
     with Pool(len(os.sched_getaffinity(0))) as pool:
         for bug in BUGS:
-            failures = pool.map(partial(caught, bug), range(int(sys.argv[1])), chunksize=1)
+            failures = pool.map(
+                partial(caught, bug, only="restores" if bug in OF_HISTORIES else None),
+                range(int(sys.argv[1])),
+                chunksize=1,
+            )
             seeds = [seed for seed, failure in enumerate(failures) if failure]
             print(f"{bug}: {len(seeds)} of {len(failures)}, first by seeds {seeds[:3]}", flush=True)
             if seeds:

@@ -6,12 +6,13 @@ from msgspec.structs import replace
 from simulated import Probe, running
 
 from draftcell.cell.node import Node
-from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.custody import Custody, texts_in
 from draftcell.lab.sim.disk import CellContents
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.operations import retire
 from draftcell.lab.sim.world import ViolationError
+from draftcell.protocol.peer import Head, Piece, encode
 from draftcell.protocol.phone import Request
 from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
@@ -35,6 +36,27 @@ def test_every_disk_is_wiped_but_the_last_copy():
     repair()
     sim.settle()
     sim.conclude()
+
+
+def test_tokens_that_a_deposed_primary_made_alone_do_not_pass_for_the_last_copy():
+    sim = running({"count": 1, "reply_tokens": 3000}, for_s=0)
+    custody = Custody(sim, sound=True)
+    sim.run_for(5)
+    old, *others = sim.members()
+    ((session, debt),) = sim.ledger.debts[0].items()
+    sim.ledger.debts[0][session] = debt._replace(epoch=debt.epoch + 1)  # as if a successor had sent those tokens
+    others[0].folder.contents = {}
+    assert debt.met_by(texts_in(old.folder.contents[0])[session])
+    assert custody.needed(others[1], {}) == {0}
+
+
+def test_a_disk_no_longer_counts_for_tokens_that_a_later_rank_has_cut_off():
+    head, contents = Head("phone", Request("Which platform?", 1, 10)), CellContents()
+    pieces = (
+        Piece(b"id", 0, 0, bytes(4 * length), 0, head, rank=(term, 1)) for term, length in [(1, 9), (2, 5), (2, 3)]
+    )
+    contents.logs = [list(map(encode, pieces))]
+    assert texts_in(contents) == {b"id": [0] * 5}
 
 
 def test_a_primary_that_lacks_an_acknowledged_token_is_caught_though_no_phone_asks_for_it():

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 import pytest
 from msgspec.structs import replace
+from planted import planted
 from simulated import running
 
 from draftcell.cell.node import Node
@@ -91,6 +92,20 @@ def test_a_clock_that_runs_slow_leaves_text_overdue(monkeypatch):
 def test_random_restores_catch_a_wrong_retention(keep_s, harm, monkeypatch):
     servers_keep_text_for(keep_s, monkeypatch)
     assert any(each.kind == harm for seed in range(20) for each in run_seed(seed, only="restores").failures)
+
+
+@pytest.mark.parametrize(
+    ("bug", "harm"),
+    [
+        ("a recovery that is not dated", Harm.WRONG),
+        ("a young line that closes the others", Harm.EARLY),
+        ("a merge that ignores clocks and marks", Harm.OVERDUE),
+        ("a bad bit that costs the log", Harm.LOST),
+    ],
+)
+def test_random_restores_catch_a_planted_bug(bug, harm):
+    with planted(bug):
+        assert any(each.kind == harm for seed in range(100) for each in run_seed(seed, only="restores").failures)
 
 
 @pytest.mark.parametrize("written_off", [True, False])

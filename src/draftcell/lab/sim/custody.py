@@ -13,15 +13,16 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterable
 
-from draftcell.lab.sim.disk import CellContents, Contents, logged
+from draftcell.lab.sim.disk import CellContents, Contents, logged, outranks
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
-from draftcell.protocol.peer import Piece
+from draftcell.protocol.peer import Piece, Rank
 from draftcell.protocol.phone import Ack, Admit, Hello
+from draftcell.replication.log_format import Standing
 from draftcell.sessions.session import TOKEN_TYPE
 
 AUDIT_S = 0.5
@@ -58,8 +59,10 @@ class Custody:
             texts = texts_in(held)
             owed = {name: debt for name, debt in self._ledger.debts[cell].items() if debt.met_by(texts.get(name))}
             for folder in (folder for folder in (contents, *others) if owed and cell in folder):
-                texts = texts_in(folder[cell])
-                owed = {name: debt for name, debt in owed.items() if not debt.met_by(texts.get(name))}
+                texts, epoch = texts_in(folder[cell]), _in_step_epoch(folder[cell])
+                owed = {
+                    key: debt for key, debt in owed.items() if epoch < debt.epoch or not debt.met_by(texts.get(key))
+                }
             if owed:
                 needed.add(cell)
         return needed
@@ -165,13 +168,19 @@ class Custody:
             self.differs(session, Harm.WRONG, f"{what} with other tokens in place {tokens}")
 
 
+def _in_step_epoch(contents: CellContents) -> int:
+    """A deposed primary may have made the same tokens by itself, without syncing those that were acknowledged."""
+    return max((standing.progress[0] for standing in logged(contents.entries, Standing)), default=0)
+
+
 def texts_in(contents: CellContents) -> Texts:
     """The log is in the order of the changes, so a piece that differs from the text before it has replaced that."""
     texts: Texts = {}
+    ranks: dict[bytes, Rank] = {}
     for piece in (*contents.archived.values(), *logged(contents.entries, Piece)):
         text = texts.get(piece.session) if piece.head is None else texts.setdefault(piece.session, [])
         if text is not None and piece.start <= len(text):
             tokens = array(TOKEN_TYPE, piece.tokens).tolist()
-            if text[piece.start : piece.start + len(tokens)] != tokens:
+            if outranks(piece, ranks) or text[piece.start : piece.start + len(tokens)] != tokens:
                 text[piece.start :] = tokens
     return texts

@@ -8,7 +8,7 @@ from typing import NamedTuple, Self, TypeVar
 from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.world import Callback, Process, World
 from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
-from draftcell.protocol.peer import Piece, encode
+from draftcell.protocol.peer import Piece, Rank, encode
 from draftcell.replication import log_format
 from draftcell.sessions.archive import Archive
 from draftcell.sessions.erasures import owner
@@ -20,6 +20,13 @@ T = TypeVar("T")
 
 def logged(entries: list[bytes], kind: type[T]) -> list[T]:
     return [entry for entry in map(log_format.decode, entries) if isinstance(entry, kind)]
+
+
+def outranks(piece: Piece, ranks: dict[bytes, Rank]) -> bool:
+    """Whether it ends its session's text even if that was longer. `ranks` has those of the pieces before it."""
+    before = ranks.get(piece.session, piece.rank)
+    ranks[piece.session] = max(before, piece.rank)
+    return piece.rank > before
 
 
 class CellContents:

@@ -11,11 +11,15 @@ this must hold for every run, between one recovery and the next, in which the se
 from collections import defaultdict
 from collections.abc import Container
 from dataclasses import dataclass, field
+from math import inf
 
+from draftcell.engine.seating.seats import CROWD
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.served import served_by
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.world import Process
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Ack, Admit, Hello
 
@@ -31,6 +35,7 @@ class Life:
     last_run: int = 0  # and before its last use
     shown: dict[int, int] = field(default_factory=dict)  # last, in each run
     used_at: float | None = None  # by the world's clock, for as long as it may have a seat
+    ended_by: Process | None = None  # which sent its last token, if nobody has asked for it since
     idle: int = 0
     gone: int | None = None
     overdue: bool = False  # at the last audit. A primary needs one write to drop what it has only just met.
@@ -41,15 +46,19 @@ class Expiry:
         self._trial = trial
         self._served = trial.ledger.served
         self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
+        self._phones: defaultdict[int, dict[str, Life]] = defaultdict(dict)  # by cell, with the last that each was sent
+        trial.watch.on_left.append(self._left)
         trial.watch.on_shown.append(self._shown)
         trial.watch.on_wanted.append(self._used)
 
     def audit(self, primary: Machine, cell: int, held: Container[bytes]) -> None:
         served, now, memory = self._served, self._trial.world.now, primary.folder.archive(cell).memory
+        crowded = len(self._phones[cell]) > CROWD  # a crowd that falls silent keeps its seats for longer
+        seated_s = SEATED_S + crowded * self._trial.fleet.retention_s / 2
         for session, life in self._lives[cell].items():
             if life.used_at is not None:
                 life.idle, life.last_run = served.next_slot(cell), len(self._trial.watch.recoveries[cell])
-                if min(now - life.used_at, served.spell_s(cell)) > SEATED_S:
+                if life.used_at == -inf or min(now - life.used_at, served.spell_s(cell)) > seated_s:
                     life.used_at = None
             if not life.shown or (session not in held and life.gone is not None):
                 continue
@@ -88,11 +97,19 @@ class Expiry:
         return False
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
-        run = len(self._trial.watch.recoveries[hello.cell])
-        self._used(hello.cell, session).shown[run] = self._served.next_slot(hello.cell)
+        life = self._phones[hello.cell][hello.credential] = self._used(hello.cell, session)
+        life.shown[len(self._trial.watch.recoveries[hello.cell])] = self._served.next_slot(hello.cell)
+        if isinstance(message, Ack) and message.finish and hello.cell in served_by(machine):
+            life.ended_by = machine.process
+
+    def _left(self, machine: Machine, hello: Hello) -> None:
+        """No seat keeps a finished reply once its phone has left."""
+        life = self._phones[hello.cell].get(hello.credential)
+        if life is not None and life.ended_by is machine.process and life.used_at is not None:
+            life.used_at = -inf
 
     def _used(self, cell: int, session: bytes) -> Life:
         lives = self._lives[cell]
         life = lives.get(session) or lives.setdefault(session, Life(len(self._trial.watch.recoveries[cell])))
-        life.used_at, life.gone = self._trial.world.now, None
+        life.used_at, life.gone, life.ended_by = self._trial.world.now, None, None
         return life

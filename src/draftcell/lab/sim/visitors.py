@@ -15,6 +15,7 @@ from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.protocol.phone import Request, session_id
 from draftcell.settings import cell_urls
 
+GOODBYE_S = 0.1  # for the server to hear that the phone leaves
 QUESTIONS = 3  # for each rider
 PATIENCE_S = (0.3, 3.0, 3.0)  # the first cuts a reply short
 
@@ -55,4 +56,5 @@ class Visit(Listener):
         if not self.over:
             self.over = True
             self._trial.completed(self.session.hex(), self._reply.request, self._reply.tokens)
-            self._phone.close()
+            self._phone.cancel()
+            self._trial.world.after(GOODBYE_S, self._phone.close)

@@ -16,7 +16,7 @@ from itertools import product
 import msgspec
 
 from draftcell.lab.sim.cluster import Cluster
-from draftcell.lab.sim.disk import logged
+from draftcell.lab.sim.disk import logged, outranks
 from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.findings import Harm, TextError
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
@@ -24,13 +24,14 @@ from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.served import ServedTime
 from draftcell.lab.sim.world import Process, ViolationError
-from draftcell.protocol.peer import Member, Piece, Record
+from draftcell.protocol.peer import Member, Piece, Rank, Record
 from draftcell.protocol.phone import (
     Ack,
     Admit,
     Ask,
     Compose,
     Hello,
+    Leave,
     Resume,
     Status,
     ToPhone,
@@ -43,11 +44,17 @@ from draftcell.sessions.session import TOKEN_BYTES
 
 LEAST_COPIES = 2
 
-Lengths = dict[bytes, int]  # by session; a session that is absent counts as -1
-
-REQUEST_TAGS = {msgspec.msgpack.encode(kind.__struct_config__.tag) for kind in (Ask, Compose, Resume)}
+REQUEST_TAGS = {msgspec.msgpack.encode(kind.__struct_config__.tag) for kind in (Ask, Compose, Resume, Leave)}
 
 _greeted = lru_cache(4096)(from_phone.decode)
+
+
+class Lengths(dict[bytes, int]):
+    """By session; a session that is absent counts as -1."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.ranks: dict[bytes, Rank] = {}
 
 
 class Watch:
@@ -59,6 +66,7 @@ class Watch:
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self.on_wanted: list[Callable[[int, bytes], object]] = []  # a request for a cell's session has reached a server
+        self.on_left: list[Callable[[Machine, Hello], object]] = []  # a phone has told a server that it leaves
         self.on_lost: Callable[[bytes, str], object] = self._lost
         self._cluster = cluster
         self._served = served
@@ -66,7 +74,7 @@ class Watch:
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
         # By cell and server. A disk may be wiped afterwards.
-        self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(dict))
+        self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(Lengths))
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._given_up: Container[Machine] = ()
@@ -127,6 +135,9 @@ class Watch:
         elif isinstance(request, Ask) and (session := self._asked_for(hello.credential, request)):
             self._erasures.asked(machine, hello.cell, hello.credential, session)
             wanted = [(hello.cell, session)]
+        elif isinstance(request, Leave):
+            for told in self.on_left:
+                told(machine, hello)
         for listener, each in product(self.on_wanted, wanted):
             listener(*each)
 
@@ -244,7 +255,7 @@ class Watch:
 
 
 def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
-    lengths: Lengths = {}
+    lengths = Lengths()
     if (contents := machine.folder.contents.get(cell)) is not None:
         _extend(lengths, contents.archived.values())
         _extend(lengths, logged(contents.entries, Piece))
@@ -254,5 +265,5 @@ def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
 def _extend(lengths: Lengths, pieces: Iterable[Piece]) -> None:
     for piece in pieces:
         held, end = lengths.get(piece.session, -1), piece.start + len(piece.tokens) // TOKEN_BYTES
-        if end > held and (piece.head is not None or 0 <= piece.start <= held):
+        if (piece.head is not None or 0 <= piece.start <= held) and (outranks(piece, lengths.ranks) or end > held):
             lengths[piece.session] = end
