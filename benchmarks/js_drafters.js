@@ -8,6 +8,7 @@ const ROUND_TRIP_MS = Number(location.hash.slice(1));
 const FAULTY = {
   stuck: { guess: () => new Promise(() => {}) },
   empty: { guess: () => [] },
+  patchy: { guess: (_, tokens) => (tokens.length % 2 ? [] : [[1, 0.9]]) },
   failing: { guess: (_, tokens) => (tokens.length < 5 ? [[1, 0.9]] : Promise.reject(new Error("out of memory"))) },
 };
 

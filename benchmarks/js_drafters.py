@@ -26,7 +26,7 @@ ROOT = Path(__file__).resolve().parents[1]
 sys.path.append(str(ROOT / "tests"))
 from real_fleet import real_fleet  # noqa: E402
 
-ARMS = ("none", "ngrams", "model", "stuck", "empty", "failing")
+ARMS = ("none", "ngrams", "model", "stuck", "empty", "patchy", "failing")
 CALL = "async ([name, ...given]) => (await import('/riders.js'))[name](...given)"
 WATCH = """() => { let last = performance.now(); window.late = [];
     setInterval(() => late.push(-last + (last = performance.now()) - 20), 20) }"""

@@ -57,6 +57,7 @@ The questions are bus and train turns from the Schema-Guided Dialogue data set (
 SmolLM2-1.7B, with a table of 2,537 replies to other dialogues; 8 of the 641 replies that could be drawn are also among those word for word. The 360M model's table is from 1,000 of its own
 replies to other questions. "Busy" is 60 more riders with n-grams on batches of 8. The drafters take turns at each question, every reply is compared with the undrafted one, and each run has
 new questions: 130 to 480 tokens. The load was 22 to 72 on 32 cores, and the page's timers ran at most 5 ms late at p99.
+This first table is from before the controller's change in 473f3a3.
 
 | Cell | No drafts, tokens/s | N-grams | Small model |
 | --- | --- | --- | --- |
@@ -81,12 +82,24 @@ At d85f03a the lone rider on recorded text gained exactly nothing. A trace showe
 3. A phone that is served in every batch is a filler, whose draft the cell does not wait for. Its trees can only race the verifier.
 
 Resting exists to save a battery, and a step of this drafter takes 0.05 ms, so it no longer rests. That alone gave the 1.20 to 1.43. The other two causes
-are in the controller, and this case still misses the aim of 1.5.
+are in the controller. [It now](ngram-drafter.md) plans at once for a new seat in a quiet cell, and lets a filler's tree be wider. It still does not wait for one.
+These are the manual's figures, from 4f0f67e, at a load of 60 to 72 and with timers at most 7 ms late:
+
+| Cell | No drafts, tokens/s | N-grams | Small model |
+| --- | --- | --- | --- |
+| 360M, one thread | 8.6; 11.8; 9.9 | 1.44; 1.67; 1.54 | 1.22; 0.86; 1.33 |
+| Recorded, alone | 31; 31; 31 | 1.74; 1.48; 1.87 | 1.00; 1.00; 1.00 |
+| The same, the server's guesses | 125; 112; 152 | 1.04; 0.99; 1.01 | 1.05; 0.99; 1.02 |
+| Recorded, busy | 13.8; 12.3; 10.9 | 1.58; 2.37; 1.97 | 0.86; 0.94; 1.04 |
+| The same, the server's guesses | 33; 71; 67 | 1.37; 0.96; 0.98 | 1.12; 0.84; 1.01 |
 
 ### Drafters that go wrong
 
 Alone, in one run, one that hangs, one with no guesses and one that throws in mid-reply all gave 1.00. In the busy cell they gave 0.91 to 0.98, 0.95 to 1.04, and
 0.67, 0.99 and 1.03, on three questions a run. The 0.67 did not come back with nine questions a run: 0.96, 1.02 and 1.01.
+
+A cell may wait for a drafter that has a guess only now and then, so an empty guess now goes up as a worthless token, as in Python. In the busy cell such a drafter gave 0.80, 0.98 and 0.96
+before, and 0.95, 1.36 and 1.47 after. Its own rate was about 16 tokens/s in both, and the undrafted one's varied, so at that load of 76 to 91 I could not show a gain.
 
 ## Killing a primary in mid-reply, on any machine
 

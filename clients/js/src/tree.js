@@ -5,6 +5,7 @@ import { MOST_IN_A_DRAFT, timingOf } from "./chain.js";
 const PLAIN = { least: 1, ripe: 0, top_up: 0, power: 1, scale: 1 };
 const SENT_WORTH = 0.5; // the verifier gives the token after a sent guess, so only deeper steps are kept
 const LEAST_WORTH = 0.02; // of a step beyond those that the cell waits for
+const NO_GUESS = [0, 0];
 const NO_ORDER = { ...PLAIN, send_at: 0, step: 0, send_max: 0, draft_max: 0 };
 
 const codeOf = (confidence) => Math.min(Math.max(Math.round(-32 * Math.log(confidence)), 0), 255);
@@ -32,7 +33,7 @@ export class Tree {
   /** The likeliest line of guesses. */
   get draft() {
     const path = [];
-    for (let best; (best = this.#answers.get(`${path}`)?.guesses[0]);) path.push(best[0]);
+    for (let best; (best = this.#answers.get(`${path}`)?.guesses[0])?.[1] > 0;) path.push(best[0]);
     return path;
   }
 
@@ -63,7 +64,8 @@ export class Tree {
   add(given, path = this.#asked) {
     const first = new Map();
     for (const [token, confidence] of given) if (!first.has(token)) first.set(token, confidence);
-    const guesses = [...first];
+    // The cell may be waiting for a draft, so where there is no guess it gets a worthless one.
+    const guesses = first.size > 0 ? [...first] : [NO_GUESS];
     this.#answers.set(`${path}`, { path, guesses });
   }
 

@@ -291,7 +291,6 @@ const BROKEN_DRAFTERS = {
   "gives no list": { guess: () => null },
 };
 const IDLE_DRAFTERS = {
-  "has no guess": { guess: () => [] },
   "has no token": { draft: () => [].values() },
   "never answers": { guess: () => new Promise(() => {}) },
 };
@@ -306,11 +305,12 @@ for (const [name, drafter] of Object.entries({ ...BROKEN_DRAFTERS, ...IDLE_DRAFT
   });
 }
 
-test("a drafter is asked again after an empty guess, what it had is sent, and its wins are counted", async (t) => {
+test("the cell is not kept waiting by an empty guess, which is not shown, and later wins are counted", async (t) => {
   const script = new Script(t, { guess: (_, tokens, path) => (tokens.length === 2 && !path.length ? [[12, 1]] : []) });
-  await script.run(...admitted(), ack(A, 0, [10], 4), sent(), ack(A, 1, [11], 4), sent({ tokens: [12] }));
-  await script.run(ack(A, 2, [12, 13, 14]));
-  assert.equal(script.reply.accepted, 1);
+  await script.run(...admitted(), ack(A, 0, [10], 2), sent({ tokens: [0, 0] }));
+  await script.run({ check: "tokens", final: [10], draft: [] }, ack(A, 1, [11], 2), sent({ tokens: [12, 0] }));
+  await script.run(ack(A, 2, [12, 13, 14]), outcome("running"));
+  assert.deepEqual([script.reply.accepted, script.reply.drafterError], [1, null]);
 });
 
 test("a drafter that failed is tried again in the next reply", async (t) => {
