@@ -14,7 +14,7 @@ from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
-from draftcell.cell.peers import Inbound, Peers
+from draftcell.cell.peers import Inbound, Peers, server_of
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
 from draftcell.control.estimates.cost import VerifierCost
@@ -37,6 +37,7 @@ from draftcell.protocol.lending import Borrow, Lent, Need, Offer, Warm
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
+from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import Context, logger
 from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
@@ -44,6 +45,7 @@ from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owners
 from draftcell.settings import CellSettings, Fleet
+from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
 CALM_TICK_S = 2 * TICK_S  # on a busy server with nothing else under way
 
@@ -65,8 +67,9 @@ class Node:
         tokens: Tokens,
         on_batch: OnBatch | None = None,
         former: FormerCandidates | None = None,
+        worker: tuple[Workers, int] = (ONE, 0),
     ) -> None:
-        """`start` is positive, and differs between any two starts of a server."""
+        """`start` is positive, and differs between any two processes of a server. `worker` says which this is."""
         self.me = Member(name, start)
         self.cells: dict[int, Cell] = {}
         self.fleet_id = ""
@@ -79,16 +82,18 @@ class Node:
         self.copies = Copies(disk, clock, fleet.retention_s, self.erasures)
         self.erasures.listeners.append(self._erase)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
+        greeting.workers, greeting.worker = worker
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._erasure_links = ErasureLinks(self.erasures, self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
-        cost = VerifierCost(slots(verifier))
-        prefill = Prefill(verifier, cost)
+        share = self._share = verifier if isinstance(verifier, SharedVerifier) else None
+        cost = share.cost if share else VerifierCost(slots(verifier))
+        prefill = share.prefill if share else Prefill(verifier, cost)
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
         self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))
-        runner = BatchRunner(verifier, prefill, cost, clock, on_batch)
+        runner = SliceRunner(share, clock) if share else BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
         self._probes = Probes(network, records)
@@ -110,7 +115,7 @@ class Node:
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:
             self.cells.pop(cell_id).close()
-        for settings in fleet.cells:
+        for settings in (each for each in fleet.cells if self._is_me(self.me.name, each.id)):
             if (cell := self.cells.get(settings.id)) is not None:
                 cell.settings = settings
                 cell.context.candidates, cell.context.standbys = fleet.candidates(settings), fleet.standbys
@@ -259,6 +264,8 @@ class Node:
         self.resources.verifier.read_ahead(self._running_elsewhere())
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
+        if self._share is not None:
+            self._share.review(now, self.resources.sessions(), self.lender.hosted)
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)
         self.copies.tick(now, self.resources.fleet.retention_s)
@@ -279,8 +286,11 @@ class Node:
             return False
         return all(cell.calm(now) for cell in self.cells.values())
 
+    def _is_me(self, name: str, cell: int) -> bool:
+        return name == self.me.name and self._peers.process(name, cell) == self._peers.own
+
     def _send(self, name: str, message: PeerMessage) -> None:
-        if name == self.me.name:
+        if self._is_me(name, message.cell):
             self._clock.call_at(self._clock.time(), partial(self._receive, self.me, message))
         else:
             self._peers.send(name, message)
@@ -299,8 +309,8 @@ class Node:
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         resources = self.resources
-        if self._stopped:
-            return
+        if self._stopped or not self._is_me(self.me.name, message.cell):
+            return  # it must not say that the server lacks a cell that another worker has
         if isinstance(message, Need):
             if (resources.prefill.needed or (resources.fleet.lend and not resources.draining)) and self._may_help():
                 self.lender.offers.needed(sender.name, message.cell)
@@ -336,7 +346,8 @@ class Node:
         unfit, added_with = peer.Condition(False, False, 0, 0), self._former.added_with(asked.cell)
         return peer.Witness(asked.cell, asked.poll, known, True, False, unfit, added_with=added_with)
 
-    def _peer_lost(self, name: str) -> None:
+    def _peer_lost(self, process: str) -> None:
         if not self._stopped:
             for cell in self.cells.values():
-                cell.peer_lost(name)
+                if self._peers.process(name := server_of(process), cell.settings.id) == process:
+                    cell.peer_lost(name)

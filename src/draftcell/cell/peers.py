@@ -1,4 +1,8 @@
-"""Links to the other servers. Each server sends on links of its own, which open on demand and close when idle."""
+"""Links to the other servers. Each server sends on links of its own, which open on demand and close when idle.
+
+A link joins two processes. A server may have several workers, and a message goes to the one that has its cell. A
+*process name* is the server's name for its first or only worker, and `name/number` for any other.
+"""
 
 import zlib
 from collections import deque
@@ -17,6 +21,7 @@ from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
 from draftcell.protocol.greeting import Echo, Greeting, Replies, echoes, greetings
 from draftcell.protocol.peer import Member, PeerMessage
+from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import logger
 from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.settings import Fleet
@@ -37,6 +42,14 @@ OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQ
 OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
 
 
+def process_name(server: str, worker: int) -> str:
+    return f"{server}/{worker}" if worker else server
+
+
+def server_of(process: str) -> str:
+    return process.partition("/")[0]
+
+
 class Failure(NamedTuple):
     since: float
     at: float  # the latest
@@ -55,7 +68,11 @@ class Peers:
         receive: Callable[[Member, PeerMessage], object],
         lost: Callable[[str], object],
     ) -> None:
+        """`lost` is given a process name, and links are kept by those."""
         self.greeting = greeting
+        self.own = process_name(greeting.sender.name, greeting.worker)
+        self.workers = {greeting.sender.name: greeting.workers}  # of each server, as it last said
+        self.processes: dict[Member, str] = {}  # those in `newest`
         self.agreement = Agreement()
         self.clock = clock
         self.receive = receive
@@ -78,6 +95,16 @@ class Peers:
         self.fleet = fleet
         self.settings = {key: zlib.crc32(peer.encode(getattr(fleet, key))) for key in SHARED_SETTINGS}
 
+    def process(self, name: str, cell: int) -> str:
+        """Of that server, the one that has the cell."""
+        return process_name(name, self.workers.get(name, ONE).of(cell))
+
+    def learn(self, name: str, workers: Workers) -> bool:
+        """True if it is news."""
+        if news := name != self.greeting.sender.name and workers != self.workers.get(name, ONE):
+            self.workers[name] = workers
+        return news
+
     def round_trip_s(self, name: str) -> float:
         """The least of late, so a pause, a handshake or a large message stretches no timer. 0 until it has answered."""
         return min(self.trips_s.get(name, (0.0,)))
@@ -88,7 +115,8 @@ class Peers:
 
     def shares(self, name: str, part: str) -> bool:
         """That part of its fleet file is the same as here, by the last echo on a link that is still open."""
-        return name in self.outbound and self.outbound[name].settings.get(part) == self.settings[part]
+        links = (link for link in self.outbound.values() if link.name == name)
+        return any(link.settings.get(part) == self.settings[part] for link in links)
 
     def objection(self, theirs: Greeting) -> tuple[str, str] | None:
         """Why a server is refused, and the two sides."""
@@ -101,9 +129,10 @@ class Peers:
             return OTHER_MODEL, f"it runs {theirs.model}, and this one {ours.model}"
         if theirs.fleet and ours.fleet != theirs.fleet:
             return OTHER_FLEET, f"it is of {theirs.fleet}, and this one of {ours.fleet}"
-        if sender in self.displaced and sender != self.newest[sender.name][0]:
+        if sender in self.displaced and sender not in self.processes:
             # Two processes of one name would displace each other for ever, so the one that can be dialled wins.
-            outbound = self.outbound.get(sender.name) or self._dial(sender.name)
+            process = process_name(sender.name, theirs.worker)
+            outbound = self.outbound.get(process) or self._dial(process)
             if outbound is None or outbound.start != sender.start:
                 return OTHER_PROCESS, "stop the one that runs elsewhere"
         if not self.heard(sender.name, theirs.replies):
@@ -127,9 +156,14 @@ class Peers:
 
     def send(self, name: str, message: PeerMessage, one_off: bool = False) -> None:
         """The message is dropped if the server cannot be reached. A link that has had only one-offs closes soon."""
-        if (outbound := self.outbound.get(name) or self._dial(name, lasting=False)) is not None:
+        if (outbound := self.send_to(self.process(name, message.cell), message, one_off)) and not outbound.start:
+            outbound.unsure.append((message, one_off))
+
+    def send_to(self, process: str, message: PeerMessage, one_off: bool) -> "Outbound | None":
+        if (outbound := self.outbound.get(process) or self._dial(process, lasting=False)) is not None:
             outbound.lasting |= not (one_off or (isinstance(message, peer.PreVote) and message.founding))
             outbound.send(outbound.texts.encode(message))
+        return outbound
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self._compare_engines(now)
@@ -137,13 +171,13 @@ class Peers:
             if now >= inbound.poke_at:
                 inbound.poke_at = inf
                 inbound.link.send(POKE)
-        for name, outbound in list(self.outbound.items()):
+        for process, outbound in list(self.outbound.items()):
             outbound.quiet_s += elapsed_s
             if outbound.quiet_s > outbound.patience_s():
                 outbound.link.close()
-                del self.outbound[name]
+                del self.outbound[process]
                 if outbound.expecting:
-                    self.failed(name, "no answer in time")
+                    self.failed(outbound.name, "no answer in time")
 
     def _compare_engines(self, now: float) -> None:
         """A greeting's echo has the other server's hash. A link that is in use brings that anyway."""
@@ -154,13 +188,15 @@ class Peers:
                 if name not in self.outbound:
                     self._dial(name, lasting=False)
 
-    def _dial(self, name: str, lasting: bool = True) -> "Outbound | None":
+    def _dial(self, process: str, lasting: bool = True) -> "Outbound | None":
+        name, _, worker = process.partition("/")
         server, now = self.fleet.server(name), self.clock.time()
-        if server is None or now - self._dialled_at.get(name, -REDIAL_S) < REDIAL_S:
+        if server is None or now - self._dialled_at.get(process, -REDIAL_S) < REDIAL_S:
             return None
-        self._dialled_at[name] = now
-        outbound = self.outbound[name] = Outbound(self, name, self.fleet.peer_url(server), lasting)
+        self._dialled_at[process] = now
+        outbound = self.outbound[process] = Outbound(self, process, self.fleet.peer_url(server), lasting)
         greeting = replace(self.greeting, link=next(self._links), to=name, replies=self.agreement.replies)
+        greeting.to_worker = int(worker or 0)
         outbound.send(peer.encode(greeting))
         for message in self.opening():
             outbound.send(outbound.texts.encode(message))
@@ -170,15 +206,17 @@ class Peers:
 class Outbound:
     """Owns the link on which this server sends to one other."""
 
-    def __init__(self, peers: Peers, name: str, url: str, lasting: bool) -> None:
+    def __init__(self, peers: Peers, process: str, url: str, lasting: bool) -> None:
         self.quiet_s = 0.0  # since the last echo, or since one became due
         self.expecting = True
         self.lasting = lasting
         self.texts = LinkTexts()
         self.start = 0  # of the process that answers
         self.settings: dict[str, int] = {}  # the checksums of its fleet file
+        self.name = server_of(process)
+        self.unsure: list[tuple[PeerMessage, bool]] = []  # sent before the first echo, and so perhaps to a wrong worker
         self._peers = peers
-        self._name = name
+        self._process = process
         self._sent_at: deque[float] = deque(maxlen=MOST_UNECHOED)  # of the messages that no echo has covered
         self._echoed = 0
         self.link = peers.network.dial(url, self)
@@ -187,7 +225,7 @@ class Outbound:
         """After that, a new connection gets through sooner than TCP's backed-off retries."""
         if not self.expecting:
             return IDLE_S if self.lasting else GIVE_UP_S
-        round_trip_s = self._peers.round_trip_s(self._name)
+        round_trip_s = self._peers.round_trip_s(self.name)
         opening_s = 0.0 if self._echoed else HANDSHAKE_TRIPS * round_trip_s or GIVE_UP_S
         return GIVE_UP_S + round_trip_s + opening_s
 
@@ -200,25 +238,30 @@ class Outbound:
     def received(self, data: bytes) -> None:
         peers = self._peers
         self.expecting, self.quiet_s = False, 0.0
-        peers.failures.pop(self._name, None)
+        peers.failures.pop(self.name, None)
         try:
             echo = echoes.decode(data)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             return
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
             return
-        if not peers.heard(self._name, echo.replies) and (inbound := peers.inbound.get(self._name)):
+        if not peers.heard(self.name, echo.replies) and (inbound := peers.inbound.get(self._process)):
             inbound.link.close(OTHER_REPLIES)  # it was greeted before the two had settled
             inbound.closed(OTHER_REPLIES)
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
         self._echoed, self.start, self.settings = echo.received, echo.start, echo.settings or self.settings
-        peers.trips_s.setdefault(self._name, deque(maxlen=KEPT_TRIPS)).append(peers.clock.time() - covered[-1])
+        peers.trips_s.setdefault(self.name, deque(maxlen=KEPT_TRIPS)).append(peers.clock.time() - covered[-1])
+        unsure, self.unsure = self.unsure, []
+        if echo.workers is not None and peers.learn(self.name, echo.workers) and self._process == self.name:
+            for message, one_off in unsure:
+                if echo.workers.of(message.cell):  # so the first worker has dropped it
+                    peers.send(self.name, message, one_off)
 
     def closed(self, reason: str) -> None:
-        if self._peers.outbound.get(self._name) is self:
-            del self._peers.outbound[self._name]
-            self._peers.failed(self._name, reason)
-            self._peers.lost(self._name)
+        if self._peers.outbound.get(self._process) is self:
+            del self._peers.outbound[self._process]
+            self._peers.failed(self.name, reason)
+            self._peers.lost(self._process)
 
 
 class Inbound:
@@ -229,6 +272,7 @@ class Inbound:
         self.link = link
         self.poke_at = inf
         self._sender: Member | None = None
+        self._process = ""
         self._echo_at = 0.0
         self._received = 0
         self._texts = LinkTexts()
@@ -254,15 +298,15 @@ class Inbound:
             self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
             replies = self._told_replies = peers.agreement.replies
-            self.link.send(peer.encode(Echo(self._received, news, peers.greeting.sender.start, replies)))
+            workers = None if news is None else peers.greeting.workers
+            self.link.send(peer.encode(Echo(self._received, news, peers.greeting.sender.start, replies, workers)))
         if not isinstance(message, Greeting):
             peers.receive(self._sender, message)
 
     def closed(self, reason: str) -> None:
-        sender, peers = self._sender, self._peers
-        if sender is not None and peers.inbound.get(sender.name) is self:
-            del peers.inbound[sender.name]
-            peers.lost(sender.name)
+        if self._peers.inbound.get(self._process) is self:
+            del self._peers.inbound[self._process]
+            self._peers.lost(self._process)
 
     def _greeted(self, greeting: Greeting) -> None:
         peers, sender = self._peers, greeting.sender
@@ -272,18 +316,21 @@ class Inbound:
                 peers.refused.add(sender)
                 logger.warning("%s: refused %s: %s; %s", peers.greeting.sender.name, sender.name, *objection)
             return
-        member, link = peers.newest.get(sender.name, (None, 0))
+        process = self._process = process_name(sender.name, greeting.worker)
+        member, link = peers.newest.get(process, (None, 0))
         if member == sender and greeting.link < link:
             self.link.close("a newer link has opened")
             return
         if member is not None and member != sender:
             peers.displaced.append(member)
-        self._sender, peers.newest[sender.name] = sender, (sender, greeting.link)
-        older, peers.inbound[sender.name] = peers.inbound.get(sender.name), self
+            peers.processes.pop(member, None)
+        peers.learn(sender.name, greeting.workers)
+        self._sender, peers.newest[process], peers.processes[sender] = sender, (sender, greeting.link), process
+        older, peers.inbound[process] = peers.inbound.get(process), self
         if older is not None:
             older.link.close()
             if older._sender != sender:
                 # It has restarted without its links closing, as after a power cut.
-                if (outbound := peers.outbound.pop(sender.name, None)) is not None:
+                if (outbound := peers.outbound.pop(process, None)) is not None:
                     outbound.link.close()
-                peers.lost(sender.name)
+                peers.lost(process)

@@ -1,12 +1,16 @@
 """draftcell serve"""
 
 from pathlib import Path
+from typing import Annotated
 
 import uvloop
+from cyclopts import Parameter, validators
 
 from draftcell.errors import UserError
 from draftcell.net.process import prepare
-from draftcell.server.process import Launch, run_server
+from draftcell.protocol.workers import MOST_WORKERS
+from draftcell.server.process import Launch
+from draftcell.server.start import run_server
 
 
 def serve(
@@ -17,6 +21,7 @@ def serve(
     listen: str | None = None,
     history: Path | None = None,
     via: list[str] | None = None,
+    workers: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MOST_WORKERS))] = None,
 ) -> None:
     """Run one server of a fleet.
 
@@ -38,9 +43,11 @@ def serve(
         A file to which each batch is appended, for `draftcell check`.
     via
         PEER=HOST:PORT: reach that server through another address.
+    workers
+        The processes that share this server's cells. The default follows its cells, batch size and cores.
     """
     detours = dict(item.partition("=")[::2] for item in via or [])
     if not all(detours.values()):
         raise UserError("--via takes PEER=HOST:PORT")
     prepare()
-    uvloop.run(run_server(Launch(fleet, name, data, listen, history, detours)))
+    uvloop.run(run_server(Launch(fleet, name, data, listen, history, detours, workers)))

@@ -24,12 +24,16 @@ def sync(path: Path) -> None:
 
 
 def write_durably(path: Path, content: bytes) -> None:
+    """A server's workers may write the same file at once, so they take turns at its draft."""
     draft = path.with_name(f"{path.name}.new")
-    draft.touch(0o600)
-    draft.write_bytes(content)
-    sync(draft)
-    draft.replace(path)
-    sync(path.parent)
+    while True:
+        with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            if leads_to(draft, held.fileno()):
+                draft.write_bytes(content)
+                sync(draft)
+                draft.replace(path)
+                return sync(path.parent)
 
 
 def look(path: Path) -> os.stat_result | None:
@@ -51,7 +55,7 @@ def reopen(file: int, other: int) -> None:
     os.close(other)
 
 
-def lock(path: Path) -> int:
+def lock(path: Path, shared: bool = False) -> int:
     """Make the folder durably and lock it. The lock goes when the process does, however it ends."""
     try:
         if not path.exists():
@@ -62,7 +66,7 @@ def lock(path: Path) -> int:
         raise unusable(path, error) from None
     for _ in range(LOCK_TRIES):
         with suppress(OSError):
-            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(folder, (fcntl.LOCK_SH if shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
             return folder
         time.sleep(LOCK_AGAIN_S)
     os.close(folder)

@@ -1,6 +1,7 @@
 """A server's data folder. Its cells share the lock, the writer process and the slow work, and no write."""
 
 import asyncio
+import fcntl
 import logging
 import os
 import threading
@@ -11,6 +12,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
+from typing import NamedTuple
 
 from draftcell.disk import layout
 from draftcell.disk.aside import delete_set_aside, set_aside
@@ -31,6 +33,25 @@ CHECK_REST = 20  # the checking thread rests for this many times as long as it w
 LOOK_FOR_ROOM_EVERY_S = 1.0
 
 
+class FolderPart(NamedTuple):
+    """What one worker has of a folder that its station has opened by `share_folder`."""
+
+    holds: Callable[[int], bool]  # by cell
+    deletes_set_aside: bool
+    life: int  # a file that the writer keeps open too, so that the next worker can wait until both have gone
+
+
+def share_folder(path: Path, retention_s: int) -> int:
+    """Take the folder alone, convert it, and then let workers in. Returns the lock, which keeps other servers out."""
+    held = lock(path)
+    try:
+        convert(path, retention_s)
+        fcntl.flock(held, fcntl.LOCK_SH)
+    except OSError as error:
+        raise unusable(path, error) from None
+    return held
+
+
 class DataFolder:
     """Fills `Disk`. It owns the folder's lock, and the process and threads that write, check and delete files.
 
@@ -39,23 +60,27 @@ class DataFolder:
     and `restart` is called, which must end this life of the server.
     """
 
-    def __init__(self, path: Path, retention_s: int, restart: Callable[[], object]) -> None:
+    def __init__(
+        self, path: Path, retention_s: int, restart: Callable[[], object], part: FolderPart | None = None
+    ) -> None:
         self.path = path
         self.in_memory: Callable[[int], list[bytes]] = lambda cell: []  # entries that could begin a cell's log anew
         self.keep_stamp: Callable[[], object] = lambda: None  # writes the folder's stamp if it is gone; on any thread
         self._restart = restart
         self._loop = asyncio.get_running_loop()
-        self._lock = lock(path)
+        self._part = part
+        self._lock = lock(path, shared=part is not None)
         try:
             with ExitStack() as undo:
                 undo.callback(os.close, self._lock)
-                self._writer = Writer(self._lock)
+                self._writer = Writer(self._lock, part.life) if part else Writer(self._lock)
                 undo.callback(self._writer.close)
-                convert(path, retention_s)
+                if part is None:
+                    convert(path, retention_s)
                 self.full = is_full(path)  # at the start. Writes then wait until there is room.
                 if not self.full:
                     self._mark_format()
-                files = {cell: CellFiles(layout.cell_folder(path, cell)) for cell in layout.cells_in(path)}
+                files = {cell: CellFiles(layout.cell_folder(path, cell)) for cell in self._cells(True)}
                 self._loaded = {cell: each.open() for cell, each in files.items()}
                 self._held = undo.pop_all()
         except OSError as error:
@@ -111,6 +136,14 @@ class DataFolder:
             self._held.close()
             self._mending.release()
 
+    def _cells(self, own: bool) -> list[int]:
+        """Of those in the folder, this worker's or the others'."""
+        return [cell for cell in layout.cells_in(self.path) if own == (self._part is None or self._part.holds(cell))]
+
+    def _delete_set_aside(self, older_than_s: float) -> None:
+        if self._part is None or self._part.deletes_set_aside:
+            delete_set_aside(self.path, older_than_s)
+
     def _queue(self, cell: int) -> CellQueue:
         if cell not in self._queues:
             self._queues = self._queues | {cell: self._new_queue(CellFiles(layout.cell_folder(self.path, cell)))}
@@ -156,9 +189,10 @@ class DataFolder:
             if sweeping and (self._closing.is_set() or not leads_to(self.path, self._lock)):
                 return
             if not leads_to(self.path, self._lock):
-                reopen(self._lock, lock(self.path))
-            found = layout.session_files(self.path)
-            if strangers := set(found) - {queue.files.path for queue in self._queues.values()}:
+                reopen(self._lock, lock(self.path, shared=self._part is not None))
+            found = set(layout.session_files(self.path))
+            found -= {layout.cell_folder(self.path, cell) for cell in self._cells(False)}
+            if strangers := found - {queue.files.path for queue in self._queues.values()}:
                 set_aside(self.path, strangers, "replaced")
             self.keep_stamp()
             self._mark_format()
@@ -184,7 +218,7 @@ class DataFolder:
                 ready = all(each.wait(RETRY_EVERY_S) for each in tidy.values())
                 for queue in tidy:
                     queue.files.sweep()
-                delete_set_aside(self.path, older_than_s)
+                self._delete_set_aside(older_than_s)
             except OSError as error:
                 log.warning("cannot delete expired files from %s: %s", self.path, error)
                 self._closing.wait(WARN_EVERY_S)
@@ -196,7 +230,7 @@ class DataFolder:
     def _await_room(self, retention_s: int) -> None:
         while not self._closing.wait(LOOK_FOR_ROOM_EVERY_S):
             with suppress(OSError):
-                delete_set_aside(self.path, retention_s)
+                self._delete_set_aside(retention_s)
             if not is_full(self.path):
                 self._room.set()
                 return

@@ -13,12 +13,12 @@ WAIT_S = 5.0  # for it to start, or to end
 class Writer:
     """Owns the process. It shares the folder's lock, so no new server overlaps it."""
 
-    def __init__(self, lock: int) -> None:
+    def __init__(self, *locks: int) -> None:
         self._socket, theirs = socket.socketpair()
         self._socket.settimeout(WAIT_S)
         with theirs:
             command = [sys.executable, "-I", "-S", str(PROGRAM)]
-            self.process = subprocess.Popen(command, stdin=theirs.fileno(), stdout=subprocess.DEVNULL, pass_fds=[lock])
+            self.process = subprocess.Popen(command, stdin=theirs.fileno(), stdout=subprocess.DEVNULL, pass_fds=locks)
 
     def wait_until_started(self) -> None:
         with suppress(OSError):

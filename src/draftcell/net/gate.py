@@ -16,15 +16,16 @@ FLOOD = 1024
 ACCEPTS_IN_A_FLOOD = 128
 
 
-def listening_socket(host: str, port: int) -> socket.socket:
+def listening_socket(host: str, port: int, shared: bool = False) -> socket.socket:
     """`::` takes both kinds of address. A name that has both stands for its IPv4 address."""
     family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM), key=lambda info: info[0])
-    return socket.create_server(address, family=family, dualstack_ipv6=address[0] == "::")
+    return socket.create_server(address, family=family, reuse_port=shared, dualstack_ipv6=address[0] == "::")
 
 
 class Gate(socket.socket):
-    def __init__(self, host: str, port: int) -> None:
-        super().__init__(fileno=listening_socket(host, port).detach())
+    def __init__(self, host: str, port: int, shared: bool = False) -> None:
+        """If it is `shared`, the kernel spreads callers over the processes that listen so."""
+        super().__init__(fileno=listening_socket(host, port, shared).detach())
         self._handshakes: dict[int, Handshake] = {}  # by file number
         self._strangers = Strangers[Handshake]()
         self._paced: PacedLoop | None = None

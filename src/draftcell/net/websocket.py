@@ -258,13 +258,14 @@ async def listen(
     page_allowed: Callable[[str], bool] = lambda origin: False,
     divert: Callable[[bytes], asyncio.Protocol | None] | None = None,
     by_radio: bool = False,
+    shared: bool = False,
 ) -> asyncio.Server:
     """Accept links whose Authorization header passes, and whose messages have `most_bytes` at most.
 
     A web page, which its browser marks with an Origin header, must also pass `page_allowed`.
     `divert` sees each request's start, and may give another protocol for it.
     """
-    gate = Gate(host, port)
+    gate = Gate(host, port, shared)
     if by_radio:
         retry_often(gate)
 

@@ -4,6 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.protocol.peer import Member
+from draftcell.protocol.workers import ONE, WorkerNumber, Workers
 
 VERSION = 2  # by which servers of 0.4.0 or older refuse all later ones
 UNNAMED_RELEASE = "0.4.0 or older"
@@ -29,6 +30,9 @@ class Greeting(Struct, array_like=True):
     to: str = ""  # the server that it means to reach
     replies: Replies | None = None
     release: str = UNNAMED_RELEASE
+    workers: Workers = ONE  # of the sender's server
+    worker: WorkerNumber = 0  # the sender
+    to_worker: WorkerNumber = 0
 
 
 class Echo(Struct, array_like=True, gc=False):
@@ -38,6 +42,7 @@ class Echo(Struct, array_like=True, gc=False):
     settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
     start: int = 0  # of the process that answers
     replies: Replies | None = None
+    workers: Workers | None = None  # of its server, along with `settings`
 
 
 echoes: msgspec.msgpack.Decoder[Echo | None] = msgspec.msgpack.Decoder(Echo | None)

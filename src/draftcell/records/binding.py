@@ -64,6 +64,13 @@ class Binding:
         finally:
             os.close(held)
 
+    def resume(self, lineage: Lineage, expected: Identity) -> None:
+        """For a worker, in place of `start`, which its station has done. Another worker may have renewed it since."""
+        self._stamp = read_stamp(self._folder) or Stamp(lineage, self._store.place)
+        self.lineage = self._stamp.lineage
+        if self.lineage == lineage:
+            self.expected = expected
+
     def keep_stamp(self) -> None:
         """Write the stamp again if it has been deleted or changed. Any thread may call this."""
         with self._stamping:

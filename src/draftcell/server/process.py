@@ -7,27 +7,29 @@ import os
 import secrets
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from draftcell.cell.node import Node
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
 from draftcell.engine.batch_event import batch_event
+from draftcell.engine.runner import OnBatch
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import files_for_phones
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import is_loopback
-from draftcell.net.process import crash, stop_signal
 from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.net.wheel import Wheel
-from draftcell.ports import Dialled, Network, Receiver
+from draftcell.ports import Acceptor, Dialled, ErasureFile, Network, Receiver
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
+from draftcell.protocol.workers import ONE, Workers
 from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_store
 from draftcell.records.store import Store
@@ -36,12 +38,12 @@ from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.candidates_file import former_candidates
 from draftcell.server.corpus import CorpusLoader, glance
 from draftcell.server.directory import check_file
-from draftcell.server.front.port import PhonePort
+from draftcell.server.front.port import PhonePort, attach
 from draftcell.server.front.wire import Options
 from draftcell.server.host import HostChecks
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.provider import Provider
-from draftcell.server.reload import Reloader, most_padding
+from draftcell.server.reload import Publisher, Reloader, most_padding
 from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
@@ -62,6 +64,34 @@ class Launch:
     listen: str | None = None
     history: Path | None = None
     via: dict[str, str] = field(default_factory=dict)  # peer's name to host:port
+    workers: int | None = None
+
+
+class Site:
+    """What every process of a server reads from the fleet file and the files that it names."""
+
+    def __init__(self, launch: Launch, fleet: Fleet, security: Security) -> None:
+        self.launch, self.fleet, self.security = launch, fleet, security
+        (self.server,) = [server for server in fleet.servers if server.name == launch.name]
+        self.host = launch.listen or self.server.host
+        self.provider = Provider(launch.name, security.credentials.riders, launch.data)
+        self.provider.start(fleet.riders)
+
+    def phone_options(self, fleet: Fleet) -> Options:
+        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(self.fleet)
+        access = fleet.tls, fleet.origins, fleet.secret_file is not None
+        return Options(self.host, self.server.port, most_bytes, *access, fleet.download_mbit_s)
+
+
+class Holdings(NamedTuple):
+    """What a node runs on. A server of one process owns them, and a worker has shares of its station's."""
+
+    verifier: Verifier
+    store: Store
+    binding: Binding
+    records: CellRecords
+    disk: DataFolder
+    erasures: ErasureFile
 
 
 class Detour:
@@ -75,7 +105,7 @@ class Detour:
         return self._network.dial(self._urls.get(url, url), receiver)
 
 
-async def run_server(launch: Launch) -> None:
+def checked_site(launch: Launch) -> Site:
     fleet = load_fleet(launch.fleet_file)
     server = fleet.server(launch.name)
     if server is None:
@@ -92,58 +122,72 @@ async def run_server(launch: Launch) -> None:
     security.credentials.check_listening(host)
     if not (fleet.tls or fleet.plaintext or is_loopback(host)):
         raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
-    provider = Provider(launch.name, security.credentials.riders, launch.data)
-    provider.start(fleet.riders)
-    asyncio.get_running_loop().set_exception_handler(crash)
-    early = {signal.SIGHUP: stop_signal(signal.SIGHUP)}  # signals that are kept until the start is over
-    ending = asyncio.Event()
+    return Site(launch, fleet, security)
+
+
+async def run_alone(site: Site, signals: asyncio.Queue[signal.Signals]) -> None:
+    """A server with no workers."""
+    launch, fleet, ending = site.launch, site.fleet, asyncio.Event()
     async with contextlib.AsyncExitStack() as stack:
         clock = Wheel(CLOCK_SLOT_S)
-        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(fleet)
-        phones = PhonePort(clock, partial(_phone_options, host, server.port, most_bytes))
+        phones = PhonePort(clock, site.phone_options)
         stack.push_async_callback(phones.close)
-        node, store, binding = await _build_node(launch, fleet, security, clock, stack, ending)
-        texts = files_for_phones(fleet.model.name, node.resources.verifier.text)  # before it has a cell to stall
-        corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns
-        node.host_concerns = lambda: (*checks(), *corpus.concerns(), *provider.concerns())
-        stack.callback(asyncio.create_task(provider.follow()).cancel)
-        stack.callback(asyncio.create_task(corpus.start()).cancel)
-        reloader = Reloader(launch.fleet_file, node, security, store, phones, corpus, provider, launch.listen is None)
-        app = admin_app(node, security.credentials, reloader.reload, phones.pid)
-        access = PeerAccess(launch.name, security.credentials)
-        peers = partial(listen, tls=security.server_tls, authorized=access.allows)
-        early[signal.SIGTERM] = stop_signal(signal.SIGTERM)  # since it may lead a cell from here on
-        with _listening_on(host):
-            stack.callback(security.add(await peers(host, server.peer_port, node.accept_peer)).close)
-        await _until_placed(node)
+        trial = TrialRecord(launch.data)
+        held = await _take_holdings(site, trial, clock, stack, ending)
+        node = start_node(site, clock, held, stack, batch_recorder(site, held.verifier))
+        node.compare_engines(trial.agreement)
+        texts = files_for_phones(fleet.model.name, held.verifier.text)  # before it has a cell to stall
+        reloader = follow_files(site, node, held.store, phones, stack)
+        app = admin_app(node, site.security.credentials, reloader.reload, phones.pid)
+        catch(signals, signal.SIGTERM)  # since it may lead a cell from here on
+        await listen_for_peers(site, node.accept_peer, stack)
+        await until_placed(node)
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
-        await phones.open(node.resources.fleet, node.accept_phone, node.resources.loop)
+        attach([phones], node.accept_phone, node.resources.loop, clock)
+        await phones.listen(node.resources.fleet)
         await phones.publish(node.resources.fleet, texts)
         reloader.open_directory()
-        with _listening_on(host):  # last, since whoever is told that it serves must find the phones' port open
-            await stack.enter_async_context(admin_port(app, host, server.admin_port, security))
-        logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(server))
-        _tune_interpreter()
-        await _until_stopped(node, reloader, binding, ending, [number for number in early if early[number].is_set()])
+        with listening_on(site.host):  # last, since whoever is told that it serves must find the phones' port open
+            await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))
+        logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(site.server))
+        tune_interpreter()
+        catch(signals, signal.SIGINT)
+        await until_stopped(node, reloader, held.binding, ending, signals)
+
+
+def catch(signals: asyncio.Queue[signal.Signals], number: signal.Signals) -> None:
+    """They wait there until the start is over."""
+    asyncio.get_running_loop().add_signal_handler(number, signals.put_nowait, number)
+
+
+async def listen_for_peers(site: Site, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
+    security, access = site.security, PeerAccess(site.launch.name, site.security.credentials)
+    with listening_on(site.host):
+        port = await listen(site.host, site.server.peer_port, accept, tls=security.server_tls, authorized=access.allows)
+    stack.callback(security.add(port).close)
+
+
+def follow_files(site: Site, node: Node, store: Store, phones: Publisher, stack: contextlib.AsyncExitStack) -> Reloader:
+    launch, provider = site.launch, site.provider
+    corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns
+    node.host_concerns = lambda: (*checks(), *corpus.concerns(), *provider.concerns())
+    stack.callback(asyncio.create_task(provider.follow()).cancel)
+    stack.callback(asyncio.create_task(corpus.start()).cancel)
+    return Reloader(launch.fleet_file, node, site.security, store, phones, corpus, provider, launch.listen is None)
 
 
 @contextlib.contextmanager
-def _listening_on(host: str) -> Iterator[None]:
+def listening_on(host: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
         raise UserError(f"cannot listen on {host}: {error}") from error
 
 
-async def _build_node(
-    launch: Launch,
-    fleet: Fleet,
-    security: Security,
-    clock: RealClock,
-    stack: contextlib.AsyncExitStack,
-    ending: asyncio.Event,
-) -> tuple[Node, Store, Binding]:
-    trial = TrialRecord(launch.data)
+async def _take_holdings(
+    site: Site, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, ending: asyncio.Event
+) -> Holdings:
+    launch, fleet = site.launch, site.fleet
     verifier = await trial.load_verifier(fleet.model_of(launch.name), clock, launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data, verifier.fingerprint)
@@ -153,45 +197,57 @@ async def _build_node(
     disk = DataFolder(launch.data, fleet.retention_s, partial(_start_again, ending))
     stack.callback(disk.close)
     trial.save()
+    erasures = ErasureLog(launch.data)
+    stack.callback(asyncio.create_task(erasures.run()).cancel)
+    return Holdings(verifier, store, binding, records, disk, erasures)
+
+
+def new_start() -> int:
+    return secrets.randbits(48) + 1
+
+
+def start_node(
+    site: Site,
+    clock: RealClock,
+    held: Holdings,
+    stack: contextlib.AsyncExitStack,
+    on_batch: OnBatch | None,
+    worker: tuple[Workers, int] = (ONE, 0),
+) -> Node:
+    launch, fleet, security = site.launch, site.fleet, site.security
+    verifier, store, binding, records, disk, erasures = held
     headers = partial(security.credentials.headers, "peer", launch.name)
     detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
     security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))
     network = Detour(security.networks[-1], detours)
-    on_batch = None
-    if launch.history is not None:
-        number = [server.name for server in fleet.servers].index(launch.name)
-        on_batch = partial(_record_batch, History(launch.history), number, verifier, fleet)
-    start = secrets.randbits(48) + 1
-    erasures = ErasureLog(launch.data)
-    stack.callback(asyncio.create_task(erasures.run()).cancel)
     ports = clock, network, disk, erasures, records, verifier, security.credentials
-    node = Node(launch.name, start, fleet, *ports, on_batch, former_candidates(launch.data))
-    node.compare_engines(trial.agreement)
+    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former_candidates(launch.data), worker)
     stack.callback(node.stop)
     stack.callback(clock.stop)
-    (me,) = [server for server in fleet.servers if server.name == launch.name]
-    node.host_concerns = HostChecks(security, store, me.host, disk)
+    node.host_concerns = HostChecks(security, store, site.server.host, disk)
     if disk.full:
         for copy in node.copies.values():
             copy.stall()
     disk.keep_stamp = binding.keep_stamp
     disk.in_memory = lambda cell: node.copies[cell].remnant()
     binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
-    return node, store, binding
+    return node
 
 
-def _phone_options(host: str, port: int, most_bytes: int, fleet: Fleet) -> Options:
-    needs_token = fleet.secret_file is not None
-    return Options(host, port, most_bytes, fleet.tls, fleet.origins, needs_token, fleet.download_mbit_s)
-
-
-async def _until_placed(node: Node) -> None:
+async def until_placed(node: Node) -> None:
     """After a power cut a weak phone has time for one handshake, so let the primary be the first to take phones."""
     restarted = [cell for cell in node.cells.values() if cell.context.copy.record is not None]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(PLACED_WITHIN_S):
             while "catching up" in (roles := {cell.status().role for cell in restarted}) and "primary" not in roles:
                 await asyncio.sleep(0.005)
+
+
+def batch_recorder(site: Site, verifier: Verifier) -> OnBatch | None:
+    if site.launch.history is None:
+        return None
+    number = site.fleet.servers.index(site.server)
+    return partial(_record_batch, History(site.launch.history), number, verifier, site.fleet)
 
 
 def _record_batch(
@@ -210,7 +266,7 @@ def _start_again(ending: asyncio.Event) -> None:
     os.execv(sys.executable, sys.orig_argv)
 
 
-def _tune_interpreter() -> None:
+def tune_interpreter() -> None:
     sys.setswitchinterval(0.0005)  # the disk's thread is on every ack's path
     gc.freeze()
     gc.set_threshold(20_000, 50, 100)
@@ -223,8 +279,15 @@ def _collect() -> None:
     asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
-async def _until_stopped(
-    node: Node, reloader: Reloader, binding: Binding, ending: asyncio.Event, missed: list[signal.Signals]
+async def reload_and_log(name: str, reload: Callable[[], Awaitable[str]]) -> None:
+    try:
+        await reload()
+    except UserError as error:
+        logger.error("%s: %s", name, error)
+
+
+async def until_stopped(
+    node: Node, reloader: Reloader, binding: Binding, ending: asyncio.Event, signals: asyncio.Queue[signal.Signals]
 ) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once.
 
@@ -233,12 +296,6 @@ async def _until_stopped(
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     stopping: Stopping | None = None
     watches: list[asyncio.Task[None]] = []
-
-    async def reload() -> None:
-        try:
-            await reloader.reload()
-        except UserError as error:
-            logger.error("%s: %s", node.me.name, error)
 
     def drain() -> None:
         nonlocal stopping
@@ -250,11 +307,14 @@ async def _until_stopped(
         watches.append(loop.create_task(binding.until_superseded()))
         watches[-1].add_done_callback(lambda _: stop.set())
 
-    loop.add_signal_handler(signal.SIGHUP, lambda: loop.create_task(reload()))
-    loop.add_signal_handler(signal.SIGTERM, drain)
-    loop.add_signal_handler(signal.SIGINT, stop.set)
-    for number in missed:
-        signal.raise_signal(number)
+    async def obey() -> None:
+        while number := await signals.get():
+            if number == signal.SIGHUP:
+                watches.append(loop.create_task(reload_and_log(node.me.name, reloader.reload)))
+            else:
+                drain() if number == signal.SIGTERM else stop.set()
+
+    watches.append(loop.create_task(obey()))
     while not stop.is_set():
         if stopping is not None:
             if node.drained() or stopping.overdue(loop.time()):

@@ -2,19 +2,28 @@
 
 import asyncio
 from pathlib import Path
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.security import Security
+from draftcell.protocol.phone import File
 from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.directory import Directory
-from draftcell.server.front.port import PhonePort
 from draftcell.server.provider import Provider
 from draftcell.settings import PORTS, Fleet, check_addresses, load_fleet
+
+
+class Publisher(Protocol):
+    """Whatever has the phones' port."""
+
+    files: dict[str, File]
+
+    async def reload(self, fleet: Fleet) -> None: ...
 
 
 class Reloader:
@@ -26,7 +35,7 @@ class Reloader:
         node: Node,
         security: Security,
         store: Store,
-        phones: PhonePort,
+        phones: Publisher,
         corpus: CorpusLoader,
         provider: Provider,
         listens_on_host: bool,

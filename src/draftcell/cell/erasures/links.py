@@ -45,14 +45,15 @@ class ErasureLinks:
             elif now >= ahead.ask_at:
                 ahead.ask_at = now + ANSWER_S + peers.round_trip_s(name)
                 wanted = bytes(from_part(lacking, peers.newest[name][0].start)[:MOST_WANTED])
-                peers.send(name, ErasureNews(0, wanted=wanted), one_off=True)
+                peers.send_to(name, ErasureNews(0, wanted=wanted), one_off=True)
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
+        name = self._peers.processes.get(sender, sender.name)  # each worker of a server has a set of its own
         if isinstance(message, ErasureNews):
-            self._hear(sender.name, message)
+            self._hear(name, message)
             self.tick(self._peers.clock.time())
-        elif sender.name in self._ahead:
-            self._ahead[sender.name].held.append((sender, message))
+        elif name in self._ahead:
+            self._ahead[name].held.append((sender, message))
         else:
             self._deliver(sender, message)
 
@@ -60,7 +61,7 @@ class ErasureLinks:
         erasures = self._erasures
         erasures.add(news.erasures)
         if news.wanted:
-            self._peers.send(name, ErasureNews(0, erasures.packed(news.wanted), erasures.sums), one_off=True)
+            self._peers.send_to(name, ErasureNews(0, erasures.packed(news.wanted), erasures.sums), one_off=True)
         if news.sums:
             ahead = self._ahead.setdefault(name, Ahead(news.sums))
             ahead.sums = news.sums
@@ -70,4 +71,4 @@ class ErasureLinks:
     def _pass_on(self, new: bytes) -> None:
         news = ErasureNews(0, new) if len(new) <= MOST_PASSED_BYTES else ErasureNews(0, sums=self._erasures.sums)
         for name in list(self._peers.outbound):
-            self._peers.send(name, news, one_off=True)
+            self._peers.send_to(name, news, one_off=True)

@@ -36,6 +36,7 @@ class CacheBudget:
         self._most_sessions: dict[int, tuple[int | None, float]] = {}  # the same, for the turns that they leave
         self._line: dict[bytes, tuple[int, float]] = {}  # the same by session, in the order of their first refusals
         self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
+        self._refused = 0, -inf  # the same, for the largest text that was lately refused
 
     @property
     def room(self) -> int:
@@ -46,6 +47,16 @@ class CacheBudget:
     def kept(self) -> int:
         """Of any verifier's room, for sessions that resume."""
         return int((FULL_PART - NEW_PART) * self._cache.limit)
+
+    @property
+    def least_limit(self) -> int:
+        """Of the cache, for the texts that have been admitted."""
+        return ceil(self.peak / FULL_PART)
+
+    def wanted_limit(self, now: float) -> int:
+        """Of the cache, with which it would have refused nothing."""
+        refused, until = self._refused
+        return ceil((self.peak + self._claimed(now) + refused * (until > now)) / NEW_PART)
 
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
@@ -61,14 +72,13 @@ class CacheBudget:
         return min((n for n, until in self._most_sessions.values() if n is not None and until > now), default=inf)
 
     def too_long(self, text: CachedText) -> bool:
-        return self._most(text) > NEW_PART * self._cache.limit
+        return self._most(text) > NEW_PART * self._cache.whole
 
     def admits(self, text: CachedText, new: bool, heirs_room: float, now: float) -> bool:
         """`heirs_room` is what the verifiers that would inherit this one's sessions can hold."""
         limit = most = FULL_PART * self._cache.limit
         if new:
-            claimed = max((tokens for tokens, until in self._claims.values() if until > now), default=0)
-            most = min(NEW_PART * self._cache.limit - claimed, heirs_room)
+            most = min(NEW_PART * self._cache.limit - self._claimed(now), heirs_room)
             limit = most - self._ahead(text)
         peak = self.peak + self._most(text)
         if peak > limit:
@@ -79,6 +89,8 @@ class CacheBudget:
             self.peak = peak
             self._line.pop(text.entry.key, None)
             return True
+        if self._most(text) >= self._refused[0] or now > self._refused[1]:
+            self._refused = self._most(text), now + GIVE_UP_S
         if new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
             self._wanted = peak, now + GIVE_UP_S
         if new and self._most(text) <= most:
@@ -92,6 +104,9 @@ class CacheBudget:
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
+
+    def _claimed(self, now: float) -> int:
+        return max((tokens for tokens, until in self._claims.values() if until > now), default=0)
 
     def _ahead(self, text: CachedText) -> int:
         before = takewhile(lambda item: item[0] != text.entry.key, self._line.items())

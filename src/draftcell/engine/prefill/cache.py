@@ -41,7 +41,8 @@ class Cache:
     """Owns the entries, and chooses which to drop so that no batch overfills the verifier."""
 
     def __init__(self, verifier: Verifier) -> None:
-        self.limit = verifier.cache_tokens  # 0 if the verifier has no cache
+        self.whole = verifier.cache_tokens  # 0 if the verifier has no cache
+        self.limit = self.whole  # less for a worker, whose part follows its demand
         self.most_keys = verifier.cache_sequences
         self.held = 0
         self.token_s = 0.0  # what it costs to prefill a dropped token again
@@ -50,6 +51,11 @@ class Cache:
         self._entries: dict[bytes, Entry] = {}
         self._holding: set[Entry] = set()  # each takes one of the verifier's sequences
         self._reserved = 0
+
+    @property
+    def promised(self) -> int:
+        """The most that it holds once the planned batches have run."""
+        return self.held + self._reserved
 
     def open(
         self, session: bytes, request: Request, tokens: "array[int] | None" = None, owner: bytes = b""

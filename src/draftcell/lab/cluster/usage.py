@@ -1,6 +1,9 @@
 """Each process's CPU and memory over a run, and the size of each data folder."""
 
+import time
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import count
 from math import ceil
 from pathlib import Path
 
@@ -11,9 +14,12 @@ from draftcell.disk.writer import PROGRAM as WRITER
 from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.report.report import ProcessReport
 from draftcell.server.front import MODULE as FRONT
+from draftcell.server.front import SHARED
+from draftcell.server.station import WORKER
 
 MOST_POINTS = 150
-PARTS = {"front": FRONT, "writer": str(WRITER)}  # of a server
+PARTS = {FRONT: "front", SHARED: "front{}", WORKER: "worker{}", str(WRITER): "writer"}  # of a server, by program
+STARTING_S = 5.0
 MB = 1e6
 
 
@@ -38,7 +44,7 @@ class Usage:
         self._cluster = cluster
         self._samples: dict[str, list[_Sample]] = {}
         self._last: dict[str, tuple[int, float]] = {}  # the pid and its CPU time
-        self._parts: dict[str, psutil.Process] = {}
+        self._parts: dict[str, dict[str, psutil.Process]] = {}
 
     def sample(self, t: float) -> None:
         cluster = self._cluster
@@ -49,18 +55,15 @@ class Usage:
             if running.poll() is None:
                 with suppress(psutil.Error):
                     self._add(name, process := psutil.Process(running.pid), t)
-                    for part, program in PARTS.items() if name in cluster.servers else ():
-                        self._add(f"{name}-{part}", self._part(f"{name}-{part}", program, process), t)
+                    for part, child in self._parts_of(name, process).items() if name in cluster.servers else ():
+                        self._add(part, child, t)
 
-    def _part(self, name: str, program: str, server: psutil.Process) -> psutil.Process:
-        """Looking for children reads every process on the machine, so it is done only until the child is found."""
-        if name not in self._parts or not self._parts[name].is_running():
-            for child in server.children():
-                if program in child.cmdline():
-                    self._parts[name] = child
-        if name not in self._parts:
-            raise psutil.NoSuchProcess(server.pid)
-        return self._parts[name]
+    def _parts_of(self, name: str, server: psutil.Process) -> dict[str, psutil.Process]:
+        """Looking for children reads every process on the machine, so it is done only while they may be changing."""
+        known = self._parts.get(name, {}).values()
+        if not all(each.is_running() and time.time() > each.create_time() + STARTING_S for each in (server, *known)):
+            self._parts[name] = dict(_parts(name, server))
+        return self._parts.get(name) or self._parts.setdefault(name, dict(_parts(name, server)))
 
     def _add(self, name: str, process: psutil.Process, t: float) -> None:
         cpu_s, memory_mb = sum(process.cpu_times()[:2]), process.memory_info().rss / MB
@@ -95,6 +98,16 @@ class Usage:
             if name in self._cluster.servers:
                 series.data_mb.append(round(max(sample.data_mb for sample in span), 2))
         return series
+
+
+def _parts(name: str, server: psutil.Process) -> Iterator[tuple[str, psutil.Process]]:
+    names, fronts = {server.pid: name}, count()
+    for child in server.children(recursive=True):  # each after its parent
+        words = child.cmdline()
+        for program in PARTS.keys() & words:
+            number = words[words.index(WORKER) + 1] if program == WORKER else program == SHARED and next(fronts)
+            names[child.pid] = f"{names.get(child.ppid(), name)}-{PARTS[program].format(number)}"
+            yield names[child.pid], child
 
 
 def _percent(first: _Sample, last: _Sample) -> float:

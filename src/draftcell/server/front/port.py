@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -29,7 +29,6 @@ from draftcell.server.front import MODULE, wire
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
 
-PROGRAM = (sys.executable, "-P", "-m", MODULE)
 SILENT_S = 4 * wire.BEAT_S
 GATHER_S = 0.035  # before a timer, unless a batch is about to be planned
 BACK_EARLY_S = 0.001  # for the front to pass on what it has held
@@ -43,7 +42,7 @@ class FrontLink:
 
     __slots__ = ("_number", "_pinged", "_pings", "_port", "address")
 
-    def __init__(self, port: "PhonePort", number: int, address: str) -> None:
+    def __init__(self, port: "FrontEnd", number: int, address: str) -> None:
         self.address = address
         self._port = port
         self._number = number
@@ -71,22 +70,15 @@ class FrontLink:
             self._port.tell((CLOSE, self._number, reason.encode()))
 
 
-class PhonePort:
-    """Owns the front. The two fail as one: the server ends if the front does, and stands still while it is silent."""
+class FrontEnd:
+    """Owns the links that one front holds for this process, which ends if that does, and waits while it is silent."""
 
-    def __init__(self, clock: RealClock, options: Callable[[Fleet], Options]) -> None:
-        self.files: dict[str, File] = {}
+    def __init__(self, clock: RealClock, down: socket.socket, up: socket.socket) -> None:
         self._links: dict[int, FrontLink] = {}
         self._connections: dict[int, PhoneConnection] = {}
         self._clock = clock
-        self._options = options
-        self._configuring = asyncio.Lock()
         self._loop = asyncio.get_running_loop()
-        (self._down, down), (self._up, up) = socket.socketpair(), socket.socketpair()
-        with down, up:
-            files = down.fileno(), up.fileno()
-            self._process = subprocess.Popen([*PROGRAM, *map(str, files)], stdin=subprocess.DEVNULL, pass_fds=files)
-        self.pid = self._process.pid
+        self._down, self._up = down, up
         self._up.setblocking(False)
         self._transport: asyncio.WriteTransport | None = None
         self._accept: Callable[[Link], PhoneConnection]
@@ -99,35 +91,26 @@ class PhonePort:
         self._gather_s = 0.0
         self._buffer = memoryview(bytearray(READ_BYTES))
 
-    async def open(self, fleet: Fleet, accept: Callable[[Link], PhoneConnection], batches: BatchLoop) -> None:
-        self._accept, self._batches, batches.read_phones = accept, batches, self.read
-        async with self._configuring:
-            self._transport, _ = await self._loop.create_unix_connection(asyncio.Protocol, sock=self._down)
-            self._clock.run_timer = self._run_timer
-            self._watch(True)
-            await self._configure(fleet, self._options(fleet))
+    def serve(self, accept: Callable[[Link], PhoneConnection], batches: BatchLoop) -> None:
+        self._accept, self._batches = accept, batches
 
-    async def publish(self, fleet: Fleet, texts: dict[str, bytes]) -> None:
-        """Reading the files may take a second, for which a phone that resumes should not wait. So it follows `open`."""
-        async with self._configuring:
-            if self._transport is not None:
-                options = replace(self._options(fleet), publish=fleet.publish, texts=texts)
-                self.files = await self._configure(fleet, options)
+    async def connect(self, fleet: Fleet) -> None:
+        self.follow(fleet)
+        self._transport, _ = await self._loop.create_unix_connection(asyncio.Protocol, sock=self._down)
+        self._watch(True)
 
-    async def reload(self, fleet: Fleet) -> None:
-        await self.publish(fleet, {})
+    def follow(self, fleet: Fleet) -> None:
+        # The uplink is granted to heavy drafts tick by tick, as they are heard.
+        self._gather_s = 0.0 if any(cell.bytes_per_draft_token for cell in fleet.cells) else GATHER_S
 
-    async def close(self) -> None:
-        """The front sends what it has been given, and ends."""
+    def detach(self) -> bool:
+        """The front sends what it has been given. False if it was not connected."""
         self._flush()
         self._watch(False)
         transport, self._transport = self._transport, None
         if transport is not None:
             transport.close()
-            with suppress(subprocess.TimeoutExpired):
-                await asyncio.to_thread(self._process.wait, SILENT_S)
-        self._process.kill()
-        self._process.wait()
+        return transport is not None
 
     def read(self) -> None:
         if self._transport is not None and (not self._watching or time.monotonic() > self._heard_at + SILENT_S):
@@ -142,21 +125,12 @@ class PhonePort:
         self._links.pop(number, None)
         return self._connections.pop(number, None)
 
-    def _run_timer(self, callback: Callable[[], object]) -> None:
-        """Run a timer, after what phones have said if that has gathered for long enough."""
+    def before_timer(self) -> None:
         if time.monotonic() > self._heard_at + self._gather_s:
             self.read()
-        callback()
-        self._watch(self._transport is not None and not self._batches.occupied())
 
-    async def _configure(self, fleet: Fleet, options: Options) -> dict[str, File]:
-        # The uplink is granted to heavy drafts tick by tick, as they are heard.
-        self._gather_s = 0.0 if any(cell.bytes_per_draft_token for cell in fleet.cells) else GATHER_S
-        self._answers.append(answer := asyncio.Future[wire.Answer]())
-        self.tell((OPTIONS, 0, wire.encode(options)))
-        if problem := (await answer).problem:
-            raise UserError(problem)
-        return answer.result().files
+    def after_timer(self) -> None:
+        self._watch(self._transport is not None and not self._batches.occupied())
 
     def _flush(self) -> None:
         events, self._events = self._events, []
@@ -208,3 +182,72 @@ class PhonePort:
                 self._links[number].answered(content)
         elif (connection := self.forget(number)) is not None:
             connection.closed(content.decode())
+
+
+def attach(
+    fronts: Sequence[FrontEnd], accept: Callable[[Link], PhoneConnection], batches: BatchLoop, clock: RealClock
+) -> None:
+    """Have what phones say read before each plan, and before a timer if it has gathered for long enough."""
+
+    def read() -> None:
+        for front in fronts:
+            front.read()
+
+    def run_timer(callback: Callable[[], object]) -> None:
+        for front in fronts:
+            front.before_timer()
+        callback()
+        for front in fronts:
+            front.after_timer()
+
+    for front in fronts:
+        front.serve(accept, batches)
+    batches.read_phones, clock.run_timer = read, run_timer
+
+
+class PhonePort(FrontEnd):
+    """Owns a front's process, and what that is told to listen on and to publish."""
+
+    def __init__(
+        self, clock: RealClock, options: Callable[[Fleet], Options], module: str = MODULE, *more: socket.socket
+    ) -> None:
+        (down, their_down), (up, their_up) = socket.socketpair(), socket.socketpair()
+        super().__init__(clock, down, up)
+        self.files: dict[str, File] = {}
+        self._options = options
+        self._configuring = asyncio.Lock()
+        with their_down, their_up:
+            files = [each.fileno() for each in (their_down, their_up, *more)]
+            command = sys.executable, "-P", "-m", module, *map(str, files)
+            self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=files)
+        self.pid = self._process.pid
+
+    async def listen(self, fleet: Fleet) -> None:
+        async with self._configuring:
+            await self.connect(fleet)
+            await self._configure(fleet, self._options(fleet))
+
+    async def publish(self, fleet: Fleet, texts: dict[str, bytes]) -> None:
+        """Reading the files may take a second, for which a phone that resumes should not wait. So it comes later."""
+        async with self._configuring:
+            if self._transport is not None:
+                options = replace(self._options(fleet), publish=fleet.publish, texts=texts)
+                self.files = await self._configure(fleet, options)
+
+    async def reload(self, fleet: Fleet) -> None:
+        await self.publish(fleet, {})
+
+    async def close(self) -> None:
+        if self.detach():
+            with suppress(subprocess.TimeoutExpired):
+                await asyncio.to_thread(self._process.wait, SILENT_S)
+        self._process.kill()
+        self._process.wait()
+
+    async def _configure(self, fleet: Fleet, options: Options) -> dict[str, File]:
+        self.follow(fleet)
+        self._answers.append(answer := asyncio.Future[wire.Answer]())
+        self.tell((OPTIONS, 0, wire.encode(options)))
+        if problem := (await answer).problem:
+            raise UserError(problem)
+        return answer.result().files

@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 import sys
+from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
 from time import monotonic
@@ -31,23 +32,55 @@ NAP_MS = 4  # an arrival is timed to within half of this
 decode = msgspec.msgpack.Decoder(list[Down]).decode
 
 
-class PhoneLinks(asyncio.Protocol):
-    """Owns the phones' links, and what they have said that the server has not been told.
+class ServerEnd(asyncio.Protocol):
+    """Owns the links of one process's phones, and does to them what it says."""
+
+    def __init__(self) -> None:
+        self.links: dict[int, Link] = {}
+        self._events: list[Up] = []
+        self._away_until = 0.0
+        self._frames = wire.Frames()
+
+    def tell(self, kind: int, number: int, data: bytes = b"") -> None:
+        raise NotImplementedError
+
+    def data_received(self, data: bytes) -> None:
+        links = self.links
+        for body in self._frames.cut(data):
+            for kind, number, content in decode(body):
+                if kind == OPTIONS:
+                    self._take_options(content)
+                elif kind == AWAY:
+                    self._away_until = number / 1e6
+                elif (link := links.get(number)) is None:
+                    continue
+                elif kind == MESSAGE:
+                    link.send(content)
+                elif kind in (PAUSE, READ):
+                    link.read(kind == READ)
+                elif kind == PING:
+                    link.ping(partial(self.tell, PING, number, content))
+                else:
+                    links.pop(number).close(content.decode())
+
+    def _take_options(self, content: bytes) -> None:
+        raise NotImplementedError("only the process that started a front gives it options")
+
+
+class PhoneLinks(ServerEnd):
+    """Owns the port, and what phones have said that the server has not been told.
 
     Waking costs more than reading a message. So while the server is away, this reads many links at once between naps.
     """
 
     def __init__(self, down: socket.socket, up: socket.socket) -> None:
-        self.links: dict[int, Link] = {}
+        super().__init__()
         self._up = up
         self._loop = asyncio.get_running_loop()
-        self._events: list[Up] = []
         self._server = select.poll()
         self._server.register(down, select.POLLIN)
-        self._away_until = 0.0
         self._waited_s = 0.0  # the mean, for what came during the last nap
         self._turn: asyncio.Handle | None = None
-        self._frames = wire.Frames()
         self._opened = 0
         self._options: Options
         self._downloads = Downloads()
@@ -79,25 +112,8 @@ class PhoneLinks(asyncio.Protocol):
         except OSError:
             os._exit(0)
 
-    def data_received(self, data: bytes) -> None:
-        links = self.links
-        for body in self._frames.cut(data):
-            for kind, number, content in decode(body):
-                if kind == OPTIONS:
-                    options = msgspec.msgpack.decode(content, type=Options)
-                    self._configuring = self._loop.create_task(self._configure(options))
-                elif kind == AWAY:
-                    self._away_until = number / 1e6
-                elif (link := links.get(number)) is None:
-                    continue
-                elif kind == MESSAGE:
-                    link.send(content)
-                elif kind in (PAUSE, READ):
-                    link.read(kind == READ)
-                elif kind == PING:
-                    link.ping(partial(self.tell, PING, number, content))
-                else:
-                    links.pop(number).close(content.decode())
+    def _take_options(self, content: bytes) -> None:
+        self._configuring = self._loop.create_task(self._configure(msgspec.msgpack.decode(content, type=Options)))
 
     def connection_lost(self, error: Exception | None) -> None:
         os._exit(0)
@@ -123,6 +139,7 @@ class PhoneLinks(asyncio.Protocol):
                     page_allowed=lambda origin: may_be_phone(origin, self._options.origins, self._options.needs_token),
                     divert=self._downloads.protocol,
                     by_radio=True,
+                    shared=options.workers.count > 1,
                 )
         except UserError as error:
             problem = str(error)
@@ -142,7 +159,7 @@ class Phone:
 
     __slots__ = ("_number", "_phones")
 
-    def __init__(self, phones: PhoneLinks, number: int) -> None:
+    def __init__(self, phones: ServerEnd, number: int) -> None:
         self._phones = phones
         self._number = number
 
@@ -164,15 +181,19 @@ async def run(down: socket.socket, up: socket.socket) -> None:
         await asyncio.sleep(wire.BEAT_S)
 
 
-def main(down: int, up: int) -> None:
+def main(run: Callable[..., Coroutine[None, None, None]], files: list[str]) -> None:
+    """For any child of a server. `run` is given the sockets with those numbers."""
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
         signal.signal(number, signal.SIG_IGN)
     if sys.platform == "linux":  # a paused front would not see its server end, and would hold the port
         ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     prepare()
     gc.freeze()
-    uvloop.run(run(socket.socket(fileno=down), socket.socket(fileno=up)))
+    sockets = [socket.socket(fileno=int(file)) for file in files]
+    for each in sockets:
+        each.set_inheritable(False)
+    uvloop.run(run(*sockets))
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(run, sys.argv[1:])

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.protocol.phone import File
+from draftcell.protocol.workers import ONE, Workers
 from draftcell.settings import TlsSettings
 
 LENGTH_BYTES = 4
@@ -32,6 +33,7 @@ class Options(Struct, frozen=True):
     download_mbit_s: float
     publish: dict[str, str] = {}  # paths, by name
     texts: dict[str, bytes] = {}  # the model's files, which are sent once and kept
+    workers: Workers = ONE
 
 
 class Answer(Struct, frozen=True):

@@ -1,0 +1,199 @@
+"""The admin port of a server with workers. They judge each caller's token, and the station joins their answers."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager
+from typing import TYPE_CHECKING, cast
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from draftcell.errors import UserError
+from draftcell.protocol.admin import Concern, Erased, ServerStatus
+from draftcell.server.admin import CELL
+from draftcell.server.station.life import Life
+from draftcell.server.station.metrics import joined_metrics
+
+if TYPE_CHECKING:
+    from draftcell.server.station.station import Station
+
+SILENT_S = 0.5  # after which a worker is left out of what is read, so that the other cells still show
+READ_WITHIN_S = 1.5
+PASSED_ON = ("Authorization", "Host", "Origin")
+NOT_PASSED_BACK = ("Connection", "Content-Length", "Transfer-Encoding")
+NO_ANSWER = "one of its workers does not answer, so try again\n"
+
+statuses = msgspec.json.Decoder(ServerStatus)
+
+
+class StationAdmin:
+    def __init__(self, station: "Station") -> None:
+        self._station = station
+
+    async def connected(self, app: web.Application) -> AsyncIterator[None]:
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as self._http:
+            yield
+
+    async def status(self, request: web.Request) -> web.Response:
+        return self._joined_status(await self._read(request))
+
+    async def health(self, request: web.Request) -> web.Response:
+        return _worst(await self._read(request))
+
+    async def metrics(self, request: web.Request) -> web.Response:
+        answers = await self._read(request)
+        if (answer := _worst(answers)).status == web.HTTPOk.status_code:
+            texts = {number: _body(each).decode() for number, each in answers.items()}
+            answer.body = await joined_metrics(texts, self._station)
+        return answer
+
+    async def command(self, request: web.Request) -> web.Response:
+        answers = await self._change(request)
+        if request.path == "/drain" and _worst(answers).status == web.HTTPOk.status_code:
+            self._station.draining = request.method == "POST"
+        return self._joined_status(answers)
+
+    async def erase(self, request: web.Request) -> web.Response:
+        answers = await self._change(request)
+        if (answer := _worst(answers)).status == web.HTTPOk.status_code:
+            parts = [msgspec.json.decode(_body(each), type=Erased) for each in answers.values()]
+            erased = Erased(sum(part.sessions for part in parts), all(part.recorded for part in parts))
+            answer.body = msgspec.json.encode(erased)
+        return answer
+
+    async def through_one(self, request: web.Request) -> web.Response:
+        """For a call that one worker carries out, and whose answer has the whole server's status."""
+        answer = await self._ask(life := self._life_for(request), request)
+        if answer.status == web.HTTPOk.status_code:
+            found = msgspec.json.decode(_body(answer))
+            parts = {life.number: msgspec.convert(found.get("status", found), ServerStatus)}
+            others = {each.number: each.channel.ask("status") for each in self._answering() if each is not life}
+            results = await asyncio.gather(
+                *(asyncio.wait_for(each, READ_WITHIN_S) for each in others.values()), return_exceptions=True
+            )
+            parts |= {number: it for number, it in zip(others, results, strict=True) if isinstance(it, ServerStatus)}
+            whole = self._join(parts)
+            answer.body = msgspec.json.encode(found | {"status": whole} if "status" in found else whole)
+        return answer
+
+    async def passed(self, request: web.Request) -> web.StreamResponse:
+        """An answer that its worker cuts short is cut short here too, so that it cannot pass for whole."""
+        async with self._call(self._life_for(request), request, await request.read()) as theirs:
+            await (ours := web.StreamResponse(status=theirs.status, headers=_headers(theirs))).prepare(request)
+            try:
+                async for chunk in theirs.content.iter_any():
+                    await ours.write(chunk * (request.method != "HEAD"))
+            except aiohttp.ClientError:
+                raise ConnectionResetError from None
+            return ours
+
+    def _answering(self) -> list[Life]:
+        ready = [life for life in self._station.lives if life.admin_port]
+        if not ready:
+            raise web.HTTPServiceUnavailable(text=NO_ANSWER)
+        return [life for life in ready if life.silent_s < SILENT_S] or ready
+
+    def _life_for(self, request: web.Request) -> Life:
+        try:
+            cell = int(request.match_info.get("cell") or request.query.get("cell", ""))
+        except ValueError:
+            return self._answering()[0]
+        if not (life := self._station.lives[self._station.workers.of(cell)]).admin_port:
+            raise web.HTTPServiceUnavailable(text=NO_ANSWER)
+        return life
+
+    async def _read(self, request: web.Request) -> dict[int, web.Response]:
+        await request.read()
+        lives = self._answering()
+        asked = (asyncio.wait_for(self._ask(life, request), READ_WITHIN_S) for life in lives)
+        results = zip(lives, await asyncio.gather(*asked, return_exceptions=True), strict=True)
+        if not (answers := {life.number: each for life, each in results if isinstance(each, web.Response)}):
+            raise web.HTTPServiceUnavailable(text=NO_ANSWER)
+        return answers
+
+    async def _change(self, request: web.Request) -> dict[int, web.Response]:
+        await request.read()
+        lives = await self._station.whole()
+        return dict(enumerate(await asyncio.gather(*(self._ask(life, request) for life in lives))))
+
+    async def _ask(self, life: Life, request: web.Request) -> web.Response:
+        async with self._call(life, request, await request.read()) as theirs:
+            return web.Response(status=theirs.status, body=await theirs.read(), headers=_headers(theirs))
+
+    def _call(
+        self, life: Life, request: web.Request, body: bytes
+    ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        headers = {name: request.headers[name] for name in PASSED_ON if name in request.headers}
+        url = f"http://127.0.0.1:{life.admin_port}{request.rel_url.raw_path_qs}"
+        method = "GET" if request.method == "HEAD" else request.method
+        return self._http.request(method, url, headers=headers, data=body or None, allow_redirects=False)
+
+    def _joined_status(self, answers: dict[int, web.Response]) -> web.Response:
+        if (answer := _worst(answers)).status == web.HTTPOk.status_code:
+            parts = {number: statuses.decode(_body(each)) for number, each in answers.items()}
+            answer.body = msgspec.json.encode(self._join(parts))
+        return answer
+
+    def _join(self, parts: dict[int, ServerStatus]) -> ServerStatus:
+        station, each = self._station, list(parts.values())
+        found = [concern for part in each for concern in part.concerns]
+        for life in station.lives:
+            if life.number not in parts and not station.ending:
+                found.append(Concern("stalls", f"worker {life.number} does not answer, so its cells are not shown"))
+        concerns = sorted(dict.fromkeys(found), key=lambda concern: concern.rank)
+        return msgspec.structs.replace(
+            each[0],
+            start=station.start_id,
+            draining=all(part.draining for part in each),
+            problem=concerns[0].text if concerns and concerns[0].outage else "",
+            cells=sorted((cell for part in each for cell in part.cells), key=lambda cell: cell.cell),
+            concerns=concerns,
+            # A worker that has not answered may still be needed, so a drain must not pass for finished.
+            helping=any(part.helping for part in each) or len(parts) < len(station.lives),
+        )
+
+
+def _worst(answers: dict[int, web.Response]) -> web.Response:
+    return max(answers.values(), key=lambda answer: answer.status)
+
+
+def _body(answer: web.Response) -> bytes:
+    return cast("bytes", answer.body)
+
+
+def _headers(answer: aiohttp.ClientResponse) -> dict[str, str]:
+    return {name: value for name, value in answer.headers.items() if name not in NOT_PASSED_BACK}
+
+
+@web.middleware
+async def _failures(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except UserError as error:
+        raise web.HTTPConflict(text=f"{error}\n") from None
+    except aiohttp.ClientError:
+        raise web.HTTPServiceUnavailable(text=NO_ANSWER) from None
+
+
+def station_app(station: "Station") -> web.Application:
+    admin, app = StationAdmin(station), web.Application(middlewares=[_failures])
+    app.cleanup_ctx.append(admin.connected)
+    app.add_routes(
+        [
+            web.get("/health", admin.health),
+            web.get("/status", admin.status),
+            web.get("/metrics", admin.metrics),
+            web.get("/live", admin.through_one),
+            web.post("/reload", admin.through_one),
+            web.post(f"{CELL}/recover", admin.through_one),
+            web.post("/drain", admin.command),
+            web.delete("/drain", admin.command),
+            web.delete("/sessions", admin.command),
+            web.post("/erase", admin.erase),
+            web.route("*", CELL + "/{rest:.*}", admin.passed),
+            web.route("*", "/{rest:.*}", admin.passed),
+        ]
+    )
+    return app

@@ -1,0 +1,28 @@
+"""What a worker is told at its start."""
+
+from dataclasses import dataclass
+
+from draftcell.protocol.phone import File
+from draftcell.protocol.workers import Workers
+from draftcell.records.lineage import Lineage
+from draftcell.records.store import Identity
+from draftcell.server.process import Launch
+from draftcell.settings import Fleet
+from draftcell.verifier.messages import Terms
+from draftcell.verifier.shared import Facts
+
+
+@dataclass(frozen=True)
+class Brief:
+    launch: Launch
+    fleet: Fleet  # the one in force, since the file may have been edited and not reloaded
+    workers: Workers
+    number: int
+    offset_s: float  # of the station's clock
+    facts: Facts
+    terms: Terms
+    lineage: Lineage
+    expected: Identity
+    erasures: bytes
+    files: dict[str, File]
+    draining: bool

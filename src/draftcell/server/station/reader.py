@@ -1,0 +1,52 @@
+"""A real model's tokenizer and its view of requests, from a worker. So only the station loads the model's libraries."""
+
+from collections.abc import Callable, Mapping, Sequence
+from functools import cache, lru_cache, partial
+from typing import cast
+
+from draftcell.models.base import Part
+from draftcell.models.text import ChatMessage, Tool
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.phone import Request
+from draftcell.server.station.channel import Channel, WaitingChannel
+
+
+class StationText:
+    """Fills `Text`."""
+
+    def __init__(self, station: WaitingChannel) -> None:
+        self._ask = partial(station.ask, "text")
+        self.tokenizer: int = self._ask("tokenizer")
+        self.controls: Mapping[str, int] = self._ask("controls")
+        self.stop_strings: tuple[str, ...] = self._ask("stop_strings")
+        self.end_tokens = self._ask("end_tokens")
+        self.encode = partial(self._ask, "encode")
+        self._piece = cache(partial(self._ask, "piece"))
+
+    def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
+        return cast("str", self._ask("chat_prompt", messages, tools))
+
+    def count(self, prompt: str) -> int:
+        return cast("int", self._ask("count", prompt))
+
+    def piece(self, token: int) -> bytes:
+        return cast("bytes", self._piece(token))
+
+
+class StationReader:
+    """Fills `Reader`. It waits for the station a few times for each session, and never for a turn."""
+
+    def __init__(self, channel: Channel, waiting: WaitingChannel) -> None:
+        self.text = StationText(waiting)
+        self._channel = channel
+        self._waiting = waiting
+        self._parts = lru_cache(MAX_SEATS)(partial(waiting.ask, "parts"))
+
+    def objection(self, request: Request) -> str:
+        return cast("str", self._waiting.ask("objection", request))
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+        self._channel.ask("vet", request).add_done_callback(lambda answer: done(*answer.result()))
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        return cast("tuple[Part, ...]", self._parts(session, request))

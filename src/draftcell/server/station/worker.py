@@ -1,0 +1,199 @@
+"""A worker's own process. It is a new start of the server for its cells, so after a restart it vouches for nothing."""
+
+import asyncio
+import contextlib
+import os
+import select
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from functools import partial
+from typing import cast
+
+import msgspec
+from aiohttp import web
+
+from draftcell.cell.node import Node
+from draftcell.disk.folder import DataFolder, FolderPart
+from draftcell.models.base import Verified
+from draftcell.models.load import STAND_IN, load_verifier
+from draftcell.net.process import crash
+from draftcell.net.security import Security
+from draftcell.net.wheel import Wheel
+from draftcell.ports import Receiver
+from draftcell.protocol.admin import ServerStatus
+from draftcell.protocol.phone import File
+from draftcell.records.binding import Binding
+from draftcell.records.client import CellRecords, open_store
+from draftcell.server import process
+from draftcell.server.admin import admin_app
+from draftcell.server.front.port import SILENT_S, FrontEnd, attach
+from draftcell.server.front.process import main
+from draftcell.server.front.wire import encode
+from draftcell.server.reload import Reloader
+from draftcell.server.station.brief import Brief
+from draftcell.server.station.channel import Channel, WaitingChannel
+from draftcell.server.station.peer_links import PassedLink
+from draftcell.server.station.reader import StationReader
+from draftcell.settings import Fleet
+from draftcell.streams import finish_log
+from draftcell.verifier.messages import Demand, Slice, Terms
+from draftcell.verifier.shared import Reader, SharedVerifier
+
+NO_FRONT = 0  # as a process id, since the station reports on the fronts
+
+decode = msgspec.msgpack.Decoder(Verified).decode
+
+
+class FromWorker:
+    """The station, as the ports that it fills for a worker: `OwnerPort`, `ErasureFile` and `Publisher`."""
+
+    def __init__(self, channel: Channel, brief: Brief, fronts: list[FrontEnd]) -> None:
+        self.files = brief.files
+        self._channel = channel
+        self._erasures = brief.erasures
+        self._fronts = fronts
+
+    def submit(self, given: Slice) -> None:
+        self._channel.tell("submit", encode(given))
+
+    def demand(self, demand: Demand) -> None:
+        self._channel.tell("demand", demand)
+
+    def load_erasures(self) -> bytes:
+        return self._erasures
+
+    def save_erasures(self, packed: bytes, done: Callable[[], object]) -> None:
+        self._channel.ask("save_erasures", packed).add_done_callback(lambda saved: saved.exception() or done())
+
+    async def reload(self, fleet: Fleet) -> None:
+        self.files = await self._channel.ask("take_on", fleet)
+        for front in self._fronts:
+            front.follow(fleet)
+
+
+class Worker:
+    """Owns one node. Its public methods are those that the station calls."""
+
+    _node: Node
+    _verifier: SharedVerifier
+    _station: FromWorker
+    _reloader: Reloader
+    _binding: Binding
+
+    def __init__(self, stack: contextlib.AsyncExitStack, sockets: tuple[socket.socket, ...]) -> None:
+        self.channel = Channel(self)
+        self._stack = stack
+        self._link, self._waiting, self._life, *rest = sockets
+        self._clock = Wheel(process.CLOCK_SLOT_S)
+        self._fronts = [FrontEnd(self._clock, *pair) for pair in zip(rest[::2], rest[1::2], strict=True)]
+        self._peers: dict[int, Receiver] = {}
+        self._signals: asyncio.Queue[signal.Signals] = asyncio.Queue()
+        self._opened = asyncio.Event()
+
+    def start(self, brief: Brief) -> None:
+        launch, fleet, clock, stack = brief.launch, brief.fleet, self._clock, self._stack
+        clock.offset_s = brief.offset_s
+        self._site = site = process.Site(launch, fleet, Security(fleet))
+        self._station = station = FromWorker(self.channel, brief, self._fronts)
+        self._verifier = SharedVerifier(station, self._reader(fleet), brief.facts, brief.terms, clock)
+        store = open_store(fleet.records)
+        self._binding = binding = Binding(store, fleet, launch.data, brief.facts.fingerprint)
+        binding.resume(brief.lineage, brief.expected)
+        stack.push_async_callback((records := CellRecords(store, binding)).close)
+        part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, not brief.number, self._life.fileno())
+        stack.callback((disk := DataFolder(launch.data, fleet.retention_s, _end, part)).close)
+        holdings = process.Holdings(self._verifier, store, binding, records, disk, station)
+        self._node = process.start_node(site, clock, holdings, stack, None, (brief.workers, brief.number))
+        self._reloader = process.follow_files(site, self._node, store, station, stack)
+        if brief.draining:
+            self._node.drain()
+
+    async def open(self) -> int:
+        """Take phones, and return the port on loopback to which the station passes an operator's calls."""
+        node = self._node
+        await process.until_placed(node)
+        attach(self._fronts, node.accept_phone, node.resources.loop, self._clock)
+        for front in self._fronts:
+            await front.connect(node.resources.fleet)
+            self._stack.callback(front.detach)
+        self._clock.run_timer = partial(self._run_timer, self._clock.run_timer)
+        app = admin_app(node, self._site.security.credentials, partial(self.channel.ask, "reload"), NO_FRONT)
+        await (runner := web.AppRunner(app, access_log=None, shutdown_timeout=0.5)).setup()
+        self._stack.push_async_callback(runner.cleanup)
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        process.tune_interpreter()
+        self._opened.set()
+        return cast("int", runner.addresses[0][1])
+
+    async def until_stopped(self) -> None:
+        await self._opened.wait()
+        await process.until_stopped(self._node, self._reloader, self._binding, asyncio.Event(), self._signals)
+
+    def published(self, files: dict[str, File]) -> None:
+        self._station.files = files
+        self._reloader.open_directory()
+
+    def signalled(self, number: signal.Signals) -> None:
+        self._signals.put_nowait(number)
+
+    async def reload(self) -> str:
+        return await self._reloader.reload()
+
+    def status(self) -> ServerStatus:
+        return self._node.status()
+
+    def verified(self, data: bytes) -> None:
+        self._clock.run_timer(partial(self._verifier.verified, decode(data)))
+
+    def adopt(self, terms: Terms) -> None:
+        self._verifier.adopt(terms)
+
+    def erased(self, packed: bytes) -> None:
+        self._node.erasures.add(packed)
+
+    def peer_opened(self, number: int, address: str) -> None:
+        self._peers[number] = self._node.accept_peer(PassedLink(self.channel, self._peers, number, address))
+
+    def peer_said(self, number: int, data: bytes) -> None:
+        if (receiver := self._peers.get(number)) is not None:
+            receiver.received(data)
+
+    def peer_closed(self, number: int, reason: str) -> None:
+        if (receiver := self._peers.pop(number, None)) is not None:
+            receiver.closed(reason)
+
+    def _reader(self, fleet: Fleet) -> Reader:
+        if fleet.model.name == STAND_IN:  # which has nothing to load
+            return load_verifier(fleet.model, self._clock)
+        return StationReader(self.channel, WaitingChannel(self._waiting))
+
+    def _run_timer(self, run: Callable[[Callable[[], object]], object], callback: Callable[[], object]) -> None:
+        """Stand still while the station is silent, so that to the others a paused server is paused as a whole."""
+        if (asked_at := self._verifier.asked_at) is not None and self._clock.time() > asked_at + SILENT_S:
+            waiting = select.poll()
+            waiting.register(self._link, select.POLLIN)
+            waiting.poll()
+        run(callback)
+
+
+def _end() -> None:
+    """The station starts another."""
+    finish_log()
+    os._exit(0)
+
+
+async def run(*sockets: socket.socket) -> None:
+    asyncio.get_running_loop().set_exception_handler(crash)
+    async with contextlib.AsyncExitStack() as stack:
+        worker = Worker(stack, sockets)
+        await worker.channel.open(sockets[0].dup())
+        orphaned = asyncio.create_task(worker.channel.closed.wait())
+        orphaned.add_done_callback(lambda _: _end())
+        await worker.until_stopped()
+    _end()
+
+
+if __name__ == "__main__":
+    main(run, sys.argv[2:])  # after its number, which is there for whoever lists the processes

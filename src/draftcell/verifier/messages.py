@@ -1,0 +1,44 @@
+"""What a worker and the owner of the verifier tell each other."""
+
+from msgspec import Struct
+
+from draftcell.protocol.phone import Request
+
+
+class Row(Struct, array_like=True, gc=False):
+    """A `Job`. It carries the whole reply, so the owner keeps no copy that could differ from the worker's."""
+
+    session: bytes
+    request: Request | None  # None if it is the one last sent under that key
+    tokens: bytes
+    draft: list[int]
+    parents: list[int] | None  # None for a chain
+    cached: int
+    prefill: int
+    check: bool
+
+
+class Slice(Struct, array_like=True, gc=False):
+    """One that has rows is answered with a `Verified`."""
+
+    forgotten: list[bytes]  # keys to drop first
+    rows: list[Row]
+
+
+class Demand(Struct, frozen=True):
+    """It is answered with `Terms`. A worker sends the next only once it has those."""
+
+    sessions: int = 0  # of its own cells, that this verifier checks
+    guests: int = 0
+    room: int = 0  # the most of the cache that it may fill until it has the answer
+    wanted_room: int = 0
+    probe: bool = False  # it asks for the verifier to be measured again
+
+
+class Terms(Struct, frozen=True):
+    slots: int  # in a slice
+    costs_s: tuple[float, float, float, float]  # of a slice: fixed, and by sequence, drafted token and prefilled token
+    most_prefill: int
+    room: int
+    slow: bool
+    patience_s: float

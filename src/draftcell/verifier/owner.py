@@ -1,0 +1,102 @@
+"""The one owner of a verifier that workers share."""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.prefill.state import Prefill, slots
+from draftcell.engine.runner import BatchRunner, OnBatch
+from draftcell.models.base import Verified, Verifier
+from draftcell.ports import Clock
+from draftcell.verifier.messages import Demand, Slice, Terms
+from draftcell.verifier.packing import Packed, Packer, Tenant
+from draftcell.verifier.shares import cache_shares, round_batches, time_shares
+
+
+class Owner:
+    """Owns the verifier's time, its measured cost, and the room that each worker has in its cache."""
+
+    def __init__(self, verifier: Verifier, clock: Clock, workers: int, on_batch: OnBatch | None = None) -> None:
+        self._verifier = verifier
+        self._clock = clock
+        self._on_batch = on_batch
+        self._packer = Packer(verifier)
+        self._tenants: dict[int, Tenant] = {}
+        self._lives = count()
+        self._demands = [Demand()] * workers
+        self._rooms = [0] * workers  # the most that each may be filling
+        self._running = self._cached = 0
+        self._cost = VerifierCost(slots(verifier))
+        self._probes = Prefill(verifier, self._cost)
+        self.runner = BatchRunner(verifier, self._probes, self._cost, clock, None)
+
+    def join(self, worker: int, answer: Callable[[Verified], object]) -> None:
+        self._tenants[worker] = Tenant(next(self._lives).to_bytes(4), answer)
+
+    def leave(self, worker: int) -> None:
+        """Its slices are dropped, and so is the text that only it counted on."""
+        self._packer.evict(self._tenants.pop(worker))
+        self._demands[worker], self._rooms[worker] = Demand(), 0
+        self._feed()
+
+    def submit(self, worker: int, given: Slice) -> None:
+        self._packer.add(self._tenants[worker], given)
+        self._feed()
+
+    def terms(self, worker: int, demand: Demand) -> Terms:
+        self._demands[worker], cost = demand, self._cost
+        self._feed()  # in case slices have waited for a probe
+        if demand.probe:
+            self._probes.cache.limit = self._verifier.cache_tokens - self._cached
+            self.runner.probe_again(self._clock.time(), lambda: self._packer.rows > 0)
+        shares = time_shares(self._demands)
+        batches = round_batches(shares, cost.predict(cost.max_batch, 0))
+        share = min(shares[worker], 1 / batches)
+        by_size_s = cost.per_sequence_s / share, cost.per_token_s / share, cost.prefill_token_s / share
+        return Terms(
+            slots=max(int(cost.max_batch * batches * share), min(cost.max_batch, 2)),
+            costs_s=(cost.fixed_s * batches, *by_size_s),
+            most_prefill=max(int(cost.most_prefill * share), 1),
+            room=self._room(worker),
+            slow=self.runner.slow,
+            patience_s=self._verifier.patience_s,
+        )
+
+    def _room(self, worker: int) -> int:
+        """Room goes to one worker only once another has said that it has given it up. Each keeps a token at least."""
+        tokens = max(self._verifier.cache_tokens - len(self._rooms), 0)
+        free = tokens - sum(self._rooms) + self._rooms[worker]
+        room = max(min(cache_shares(self._demands, tokens)[worker], free), 1)
+        self._rooms[worker] = max(room, self._demands[worker].room)
+        return room
+
+    def _feed(self) -> None:
+        """A batch is queued behind the running one only if it is full. Otherwise more may yet come for it."""
+        runner, packer = self.runner, self._packer
+        while runner.batches == self._running < 1 + (packer.rows >= self._verifier.max_batch):
+            if not (batch := packer.pack()).jobs:
+                break
+            self._running += 1
+            runner.submit(list(batch.jobs.values()), 0, partial(self._verified, batch))
+        self._answer(typical=True)  # a slice may have had only prefixes that were cached already
+
+    def _verified(self, batch: Packed, verified: Verified) -> None:
+        self._running, self._cached, verdicts = self._running - 1, verified.cached, iter(verified.verdicts)
+        for pending, places in batch.spans:
+            pending.running -= 1
+            for place, verdict in zip(places, verdicts, strict=False):
+                pending.verdicts[place] = verdict
+        self._answer(verified.typical)
+        self._feed()
+        if self._on_batch is not None:
+            for name, job in batch.jobs.items():
+                job.session = name
+            self._on_batch(list(batch.jobs.values()), verified)
+
+    def _answer(self, typical: bool) -> None:
+        now = self._clock.time()
+        for tenant in self._tenants.values():
+            waiting = tenant.unanswered
+            while waiting and not waiting[0].running and waiting[0].taken == len(waiting[0].rows):
+                tenant.answer(Verified(waiting.popleft().verdicts, now, now, typical))

@@ -1,0 +1,185 @@
+"""A worker's share of the verifier, which its batch loop takes for a whole one."""
+
+from array import array
+from collections import deque
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import Protocol
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from draftcell.control.estimates.cost import DELAY_SMOOTHING, VerifierCost
+from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.runner import BatchRunner
+from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, Verified, Verifier
+from draftcell.models.text import Text
+from draftcell.ports import Clock
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.phone import Request
+from draftcell.sessions.session import TOKEN_TYPE
+from draftcell.verifier.messages import Demand, Row, Slice, Terms
+
+REVIEW_EVERY_S = 0.05
+MOST_REQUESTS = 8 * MAX_SEATS  # that the owner keeps for a verifier with no cache, which need not be told to forget
+
+
+class OwnerPort(Protocol):
+    """It keeps their order. The answers go to `SharedVerifier.verified` and `SharedVerifier.adopt`."""
+
+    def submit(self, given: Slice) -> None: ...
+
+    def demand(self, demand: Demand) -> None: ...
+
+
+class Reader(Protocol):
+    """The part of a `Verifier` that looks at requests, and runs no batch."""
+
+    @property
+    def text(self) -> Text: ...
+
+    def objection(self, request: Request) -> str: ...
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None: ...
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]: ...
+
+
+class Facts(Struct, frozen=True):
+    """Of the whole verifier."""
+
+    max_batch_tokens: int
+    cache_tokens: int
+    context_tokens: int
+    obeys: frozenset[str]
+    fingerprint: str
+    tokenizer: int
+
+    @classmethod
+    def of(cls, verifier: Verifier) -> "Facts":
+        return cls(*(getattr(verifier, name) for name in cls.__struct_fields__))
+
+
+class SliceCost(VerifierCost):
+    """The owner fits the cost. This learns only how much longer slices take than the terms say."""
+
+    def __init__(self, terms: Terms) -> None:
+        super().__init__(terms.slots)
+        self._overrun = 0.0
+        self.adopt(terms)
+
+    def adopt(self, terms: Terms) -> None:
+        self.terms = terms
+        self.max_batch = self.largest = terms.slots
+        self.fixed_s, self.per_sequence_s, self.per_token_s, self.prefill_token_s = terms.costs_s
+
+    def observe(self, sequences: int, drafted: int, seconds: float, prefilled: int = 0) -> None:
+        self.busy_s += seconds
+        self.prefill_s += min(prefilled * self.prefill_token_s, seconds)
+        overrun = seconds / self.predict(sequences, drafted, prefilled) - 1
+        self._overrun += DELAY_SMOOTHING * (min(max(overrun, 0.0), 1.0) - self._overrun)
+
+    @property
+    def most_prefill(self) -> int:
+        return self.terms.most_prefill
+
+    def batch_s(self, drafted: float = 0, sequences: int = 0) -> float:
+        return super().batch_s(drafted, sequences) * (1 + self._overrun)
+
+
+class SharedVerifier:
+    """Fills `Verifier`. It owns the slices that are with the owner, and knows which requests the owner has."""
+
+    cache_sequences = NO_LIMIT
+
+    def __init__(self, port: OwnerPort, reader: Reader, facts: Facts, terms: Terms, clock: Clock) -> None:
+        self.max_batch, self.max_batch_tokens = terms.slots, facts.max_batch_tokens
+        self.cache_tokens, self.context_tokens = facts.cache_tokens, facts.context_tokens
+        self.obeys, self.fingerprint, self.tokenizer = facts.obeys, facts.fingerprint, facts.tokenizer
+        self.text, self.objection, self.vet, self.parts = reader.text, reader.objection, reader.vet, reader.parts
+        self.cost = SliceCost(terms)
+        self.prefill = Prefill(self, self.cost)
+        self.prefill.cache.limit = min(terms.room, facts.cache_tokens)
+        self.wants_probe = False
+        self.asked_at: float | None = None  # for terms that have not come yet
+        self._port = port
+        self._clock = clock
+        self._requests: dict[bytes, Request] = {}
+        self._forgotten: list[bytes] = []
+        self._waiting: deque[tuple[float, Callable[[Verified], object]]] = deque()
+        self._ended_at = self._review_at = 0.0
+
+    @property
+    def patience_s(self) -> float:
+        return self.cost.terms.patience_s
+
+    def at_hand(self, request: Request) -> bool:
+        return True
+
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
+        pass
+
+    def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
+        rows, sent = [], self._requests
+        for job in jobs:
+            request = None
+            if sent.get(job.session) is not job.request:
+                request = sent[job.session] = job.request
+            reply = array(TOKEN_TYPE, job.tokens[: job.position]).tobytes()
+            parents = None if job.parents is CHAIN else list(job.parents)
+            rows.append(Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check))
+        self._waiting.append((self._clock.time(), done))
+        self._send(rows)
+
+    def forget(self, session: bytes) -> None:
+        if self._requests.pop(session, None) is not None:
+            self._forgotten.append(session)
+
+    def verified(self, verified: Verified) -> None:
+        """A slice's time runs from the end of the one before, as if it had had a verifier to itself."""
+        submitted_at, done = self._waiting.popleft()
+        start, self._ended_at = max(submitted_at, self._ended_at), verified.end
+        done(replace(verified, start=start))
+
+    def review(self, now: float, sessions: int, guests: int) -> None:
+        """Call at each tick."""
+        if self.asked_at is not None or now < self._review_at:
+            return
+        self.asked_at, self._review_at = now, now + REVIEW_EVERY_S
+        if not self.cache_tokens:
+            for session in list(islice(self._requests, max(len(self._requests) - MOST_REQUESTS, 0))):
+                self.forget(session)
+        if self._forgotten:  # before the room that they took is given up
+            self._send([])
+        cache, probe, self.wants_probe = self.prefill.cache, self.wants_probe, False
+        room, wanted = max(cache.limit, cache.promised), self.prefill.budget.wanted_limit(now)
+        self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe))
+
+    def adopt(self, terms: Terms) -> None:
+        """The room for sessions that it has admitted is never given up."""
+        self.asked_at, self.max_batch, cache = None, terms.slots, self.prefill.cache
+        self.cost.adopt(terms)
+        if self.cache_tokens:
+            cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
+
+    def _send(self, rows: list[Row]) -> None:
+        forgotten, self._forgotten = self._forgotten, []
+        self._port.submit(Slice(forgotten, rows))
+
+
+class SliceRunner(BatchRunner):
+    """The owner measures the verifier and says whether it is slow, so a worker that starts disturbs no other."""
+
+    def __init__(self, verifier: SharedVerifier, clock: Clock) -> None:
+        self._shared = verifier
+        super().__init__(verifier, verifier.prefill, verifier.cost, clock, None)
+
+    @property
+    def slow(self) -> bool:
+        return self._shared.cost.terms.slow
+
+    def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
+        self._shared.wants_probe = True
+
+    def _probe(self, last: Verified | None) -> None:
+        self.measured = True
