@@ -1,6 +1,6 @@
 """One run of a hub's scenario, with what each kind of process cost after the warm-up.
 
-    python benchmarks/hub.py scenarios/hub.toml OUT [--server-cores 2] [options of draftcell bench]
+python benchmarks/hub.py scenarios/hub.toml OUT [--server-cores 2] [options of draftcell bench]
 """
 
 import argparse

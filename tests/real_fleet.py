@@ -42,6 +42,7 @@ class RealFleet:
         self.folder, self.children, self.ports = folder, children, ports
         self.file = folder / "fleet.toml"
         self.servers, self._earlier_starts = {}, {}
+        self.workers = {}  # by server, where the number is not left to it
 
     def new_server(self, name):
         ports = self.ports
@@ -54,6 +55,7 @@ class RealFleet:
 
     def start(self, name):
         options = "--fleet", self.file, "--name", name, "--data", self.folder / name
+        options += ("--workers", self.workers[name]) if name in self.workers else ()
         self._earlier_starts[name] = self.log(name).count(OPEN) if name in self._earlier_starts else 0
         self.servers[name] = self.children.start(name, *DRAFTCELL, "serve", *options)
 
@@ -109,10 +111,11 @@ class RealFleet:
 
 
 @contextmanager
-def real_fleet(folder, names="abc", secure=False, start_s=30, **changes):
+def real_fleet(folder, names="abc", secure=False, start_s=30, workers=(), **changes):
     """One cell, at home on the first server, and served by the time that this yields."""
     with closing(Ports()) as ports, closing(Children(folder / "logs")) as children:
         fleet = RealFleet(folder, children, ports)
+        fleet.workers.update(workers)
         settings = Fleet(servers=tuple(map(fleet.new_server, names)), cells=(CellSettings(id=0, home=names[0]),))
         if secure:
             (folder / "secret").write_text(secrets.token_urlsafe(32))

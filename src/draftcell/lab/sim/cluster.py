@@ -130,7 +130,7 @@ class Cluster:
             record = self.record(cell.id)
             if record is None or record.quorum or self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
                 return False
-            live = [machine.member for machine in self.members(cell.id) if machine.process.alive]
+            live = [machine.member_for(cell.id) for machine in self.members(cell.id) if machine.process.alive]
             if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):
                 return False
             service = self.primary(cell.id).node.cells[cell.id].service

@@ -1,5 +1,7 @@
 """One station's server: a host, a data folder, and the real `Node` for as long as a process lives."""
 
+from typing import cast
+
 from msgspec import Struct
 
 from draftcell.cell.node import Node
@@ -12,12 +14,17 @@ from draftcell.lab.sim.links import Host, Port, Tap
 from draftcell.lab.sim.network import Backhaul, Dialler
 from draftcell.lab.sim.records import RecordClient, RecordStore
 from draftcell.lab.sim.verifier import Accelerator, Waver
+from draftcell.lab.sim.workers import DiskPart, Nodes, ToOwner
 from draftcell.lab.sim.world import Process
-from draftcell.models.base import Job, Verified
+from draftcell.models.base import Job, Verified, Verifier
 from draftcell.net.credentials import Credentials
+from draftcell.ports import Disk
 from draftcell.protocol.admin import CellStatus
 from draftcell.protocol.peer import Member
+from draftcell.protocol.workers import Workers
+from draftcell.server.station.plan import plan_workers
 from draftcell.settings import Fleet, ServerSettings
+from draftcell.verifier.owner import Owner
 
 
 class Hardware(Struct, frozen=True, kw_only=True):
@@ -29,6 +36,7 @@ class Hardware(Struct, frozen=True, kw_only=True):
     record_s: float = 0.003
     launch_s: float = 0.6
     call_s: float = 0.0  # each function call of the core; about 2e-6 on a real core
+    cores: int = 1  # with more, a hub has workers
     clock_error: float = 0.0  # the most that a server's clock runs fast or slow, as a fraction
     clock_offset_s: float = 0.0  # the most that it is ahead
 
@@ -69,15 +77,26 @@ class Machine:
         self.verifier = Accelerator(fleet.model_of(self.name), world, self.name, process, self._batch)
         self.verifier.follow(self._last_verifier)
         self.verifier.waver, self._last_verifier = self.waver, self.verifier
-        records = RecordClient(self._store, self.name, process)
-        ports = process, Dialler(backhaul, self.host), self.folder, self.folder, records
-        self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
+        if (workers := plan_workers(fleet, self.name, hardware.cores)).count == 1:
+            self.nodes = [self._new_node(fleet, self.folder, self.verifier, workers, 0)]
+            self.node = self.nodes[0]
+        else:
+            owner, logs, self.nodes = Owner(self.verifier, process, workers.count), self.folder.load(), []
+            for number in range(workers.count):
+                disk = DiskPart(self.folder, {cell: log for cell, log in logs.items() if workers.of(cell) == number})
+                share = ToOwner(owner, self.verifier, number, process).share
+                self.nodes.append(self._new_node(fleet, disk, share, workers, number))
+            self.node = cast("Node", Nodes(self.nodes, workers))
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
 
     def load_corpus(self, fleet: Fleet) -> None:
-        self.node.resources.corpus = load_corpus(fleet.corpus, self.verifier.text)
+        for node in self.nodes:
+            node.resources.corpus = load_corpus(fleet.corpus, self.verifier.text)
+
+    def member_for(self, cell: int) -> Member:
+        return next((node.me for node in self.nodes if cell in node.cells), self.member)
 
     def kill(self, lose_power: bool = False) -> None:
         if self.process.alive:
@@ -89,6 +108,11 @@ class Machine:
     def status(self, cell: int) -> CellStatus | None:
         rows = self.node.status().cells if self.process.alive else []
         return next((row for row in rows if row.cell == cell), None)
+
+    def _new_node(self, fleet: Fleet, disk: Disk, verifier: Verifier, workers: Workers, number: int) -> Node:
+        records = RecordClient(self._store, self.name, self.process)
+        ports = self.process, Dialler(self._backhaul, self.host), disk, self.folder, records, verifier
+        return Node(self.name, self.member.start + number, fleet, *ports, Credentials(None), worker=(workers, number))
 
     def _batch(self, jobs: list[Job], verified: Verified) -> None:
         if (event := batch_event(self.verifier, self._prefixes, jobs, verified)) is not None:

@@ -1,0 +1,144 @@
+"""Workers' slices on one verifier. The stand-in raises at any job that its cache could not run, or has no room for."""
+
+import random
+
+import pytest
+
+from draftcell.engine.prefill.cache import Space
+from draftcell.engine.prefill.text import Rank
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.sim.workers import ToOwner
+from draftcell.lab.sim.world import Process, World
+from draftcell.models.base import Job
+from draftcell.models.standin.hashed import HashVerifier
+from draftcell.protocol.phone import Request
+from draftcell.settings import ModelSettings
+from draftcell.verifier.messages import Demand
+from draftcell.verifier.owner import Owner
+from draftcell.verifier.shares import cache_shares, round_batches, time_shares
+
+PREFIX = ("Be brief. " * 20,)
+
+
+class Station:
+    def __init__(self, workers, **model):
+        self.world, self.batches = World(1), []
+        self.verifier = HashVerifier(ModelSettings(**model), self.world)
+        self.owner = Owner(self.verifier, self.world, workers, lambda *batch: self.batches.append(batch))
+        self.run(1)
+        self.workers = [Worker(self, number) for number in range(workers)]
+
+    def run(self, seconds):
+        self.world.run_to(self.world.now + seconds)
+
+    def replace(self, number):
+        self.workers[number].process.kill()
+        self.owner.leave(number)
+        self.workers[number] = Worker(self, number)
+
+
+class Worker:
+    """It plans by its own account of the cache, as a node does."""
+
+    def __init__(self, station, number):
+        self.process = Process(station.world)
+        self.share = ToOwner(station.owner, station.verifier, number, self.process).share
+        self.cache, self.texts, self.busy, self.tokens = self.share.prefill.cache, {}, set(), 0
+
+    def open(self, seed):
+        if (session := b"%d" % seed) not in self.texts:
+            text = self.texts[session] = self.cache.open(session, Request("Next train?", seed, 500, prefix=PREFIX))
+            text.rank, text.live_until = Rank.URGENT, float("inf")
+
+    def close(self, session):
+        if session not in self.busy:
+            self.share.prefill.close(self.texts.pop(session), self.process.time())
+
+    def plan(self):
+        now, jobs = self.process.time(), []
+        self.share.prefill.tick(now)
+        self.share.review(now, len(self.texts), 0)
+        space = Space(now, self.share.max_batch, self.share.max_batch_tokens)
+        for session in sorted(self.texts.keys() - self.busy):
+            if (text := self.texts[session]).missing():
+                jobs += self.cache.prefill(text, 20, space)
+            elif self.cache.check(text, job := Job(session, text.request, text.tokens, len(text.tokens), []), 0, space):
+                jobs.append(job)
+                self.busy.add(session)
+        if jobs:
+            self.share.submit(jobs, lambda verified: self._commit(jobs, verified.verdicts, space.reserved))
+
+    def _commit(self, jobs, verdicts, reserved):
+        self.cache.verified(jobs, verdicts, reserved)
+        for job, verdict in zip(jobs, verdicts, strict=True):
+            if job.check:
+                assert verdict.tokens == target_reply(1, job.request)[job.position :][:1]
+                job.tokens.extend(verdict.tokens)
+                self.busy.remove(job.session)
+                self.tokens += 1
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_workers_that_share_keys_and_die_never_break_a_tight_cache(seed):
+    rng = random.Random(seed)
+    station = Station(3, max_batch=8, max_batch_tokens=40, fixed_ms=10, prefill_token_ms=0.01, cache_tokens=330)
+    for _ in range(1500):
+        worker, draw = station.workers[number := rng.randrange(3)], rng.random()
+        if draw < 0.005:
+            station.replace(number)
+        elif draw < 0.15:
+            worker.open(rng.randrange(12))  # so two workers often have one session, at different lengths
+        elif draw < 0.25 and worker.texts:
+            worker.close(rng.choice(sorted(worker.texts)))
+        else:
+            worker.plan()
+        station.run(rng.uniform(0, 0.01))
+    assert sum(job.check for jobs, _ in station.batches for job in jobs) > 500
+    assert all(len({job.session for job in jobs}) == len(jobs) <= 8 for jobs, _ in station.batches)
+    for number in range(3):
+        station.replace(number)
+    station.run(1)
+    assert station.verifier._cache.tokens == 0
+
+
+def test_a_prefix_is_prefilled_once_and_outlasts_the_worker_that_brought_it():
+    station = Station(2, prefill_token_ms=0.01, cache_tokens=10_000)
+    for number, worker in enumerate(station.workers):
+        worker.open(number)
+    for step in range(20):
+        if step == 10:
+            station.replace(0)
+        for worker in station.workers:
+            worker.plan()
+        station.run(0.1)
+    assert sum(job.prefill for jobs, _ in station.batches for job in jobs) == 50 + 2 * 3
+    assert station.workers[1].tokens > 15
+
+
+def test_a_quiet_workers_slots_go_to_a_busy_one():
+    station = Station(2, max_batch=64, fixed_ms=10)
+    quiet, busy = station.workers
+    for seed in range(200):
+        (quiet if seed < 4 else busy).open(seed)
+    for _ in range(3):
+        quiet.plan(), busy.plan()
+        station.run(0.1)
+    assert (quiet.share.max_batch, busy.share.max_batch) == (7, 56)
+
+
+@pytest.mark.parametrize(
+    ("sessions", "shares", "batches"),
+    [
+        ([0, 0], [0.5, 0.5], 2),
+        ([900, 0], [1, 0.5], 1),
+        ([600, 200], [0.75, 0.25], 1),
+        ([1000] * 8, [0.125] * 8, 3),
+    ],
+)
+def test_time_follows_sessions(sessions, shares, batches):
+    assert time_shares([Demand(count) for count in sessions]) == shares and round_batches(shares, 0.01) == batches
+
+
+@pytest.mark.parametrize(("wanted", "rooms"), [([0, 0], [50, 50]), ([70, 10], [80, 20]), ([150, 50], [75, 25])])
+def test_the_cache_follows_what_is_wanted(wanted, rooms):
+    assert cache_shares([Demand(wanted_room=tokens) for tokens in wanted], 100) == rooms
