@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
+from itertools import takewhile
 
 from draftcell import __version__
 from draftcell.cell.agreement import Agreement
@@ -117,7 +118,7 @@ class Node:
             self.cells.pop(cell_id).close()
         for settings in (each for each in fleet.cells if self._is_me(self.me.name, each.id)):
             if (cell := self.cells.get(settings.id)) is not None:
-                cell.settings = settings
+                cell.settings, cell.elder_siblings = settings, self._elder_siblings(settings)
                 cell.context.candidates, cell.context.standbys = fleet.candidates(settings), fleet.standbys
                 cell.announce()
                 for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
@@ -235,8 +236,12 @@ class Node:
         )
         context.stored = self._stored.setdefault(settings.id, context.stored)
         cell: Cell = Cell(settings, context, self.resources, self.cells)
-        self.cells[settings.id] = cell
+        self.cells[settings.id], cell.elder_siblings = cell, self._elder_siblings(settings)
         return cell
+
+    def _elder_siblings(self, settings: CellSettings) -> int:
+        elder = takewhile(lambda each: each.id != settings.id, self.resources.fleet.cells)
+        return sum(each.home == settings.home and not self._is_me(self.me.name, each.id) for each in elder)
 
     def _erase(self, new: bytes) -> None:
         names = owners(new)

@@ -18,7 +18,8 @@ from draftcell.textfile import read_text
 def up(
     *,
     data: Path = Path("draftcell-data"),
-    phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=5000))] = 0,
+    phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=10_000))] = 0,
+    cells: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=16))] = None,
     model: str | None = None,
     prefix: Annotated[list[str] | None, Parameter(negative=())] = None,
     policy: PolicyName | None = None,
@@ -34,6 +35,8 @@ def up(
         The folder for the fleet file, the saved sessions and the logs. A second run carries on from it.
     phones
         Keep this many simulated phones asking.
+    cells
+        Start a hub, with this many cells on one strong verifier.
     model
         A Hugging Face model's name or folder, or plugin:NAME. The default is the hash stand-in.
     prefix
@@ -41,10 +44,12 @@ def up(
     policy
         Who decides lengths, shares and batches. The default is flow.
     port
-        The first of ten ports in a row. The default is 7400.
+        The first of ten ports in a row, and of one more for each further cell. The default is 7400.
     """
+    if port is not None and port + PORTS + (cells or 1) - 1 > 65_536:
+        raise UserError(f"--port: {cells} cells need more ports than there are after {port}")
     interruptible()
-    fleet = prepare_fleet(data, model, policy, port)
+    fleet = prepare_fleet(data, model, policy, port, cells)
     asyncio.run(run_cell(data, _with_prefixes(fleet, prefix or []), phones))
 
 

@@ -8,10 +8,13 @@ from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.models.base import Verified, Verifier
-from draftcell.ports import Clock
+from draftcell.ports import Clock, Timer
 from draftcell.verifier.messages import Demand, Slice, Terms
-from draftcell.verifier.packing import Packed, Packer, Tenant
+from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
 from draftcell.verifier.shares import cache_shares, round_batches, time_shares
+
+LINGER_PART = 0.25  # of a batch's fixed cost
+LONGEST_LINGER_S = 0.01
 
 
 class Owner:
@@ -27,12 +30,14 @@ class Owner:
         self._demands = [Demand()] * workers
         self._rooms = [0] * workers  # the most that each may be filling
         self._running = self._cached = 0
+        self._awaited: set[Tenant] = set()  # just answered, and likely to send their next slices at once
+        self._linger: Timer | None = None
         self._cost = VerifierCost(slots(verifier))
         self._probes = Prefill(verifier, self._cost)
         self.runner = BatchRunner(verifier, self._probes, self._cost, clock, None)
 
     def join(self, worker: int, answer: Callable[[Verified], object]) -> None:
-        self._tenants[worker] = Tenant(next(self._lives).to_bytes(4), answer)
+        self._tenants[worker] = Tenant(TAG + b"%d" % next(self._lives), answer)
 
     def leave(self, worker: int) -> None:
         """Its slices are dropped, and so is the text that only it counted on."""
@@ -42,6 +47,8 @@ class Owner:
 
     def submit(self, worker: int, given: Slice) -> None:
         self._packer.add(self._tenants[worker], given)
+        if given.rows:
+            self._awaited.discard(self._tenants[worker])
         self._feed()
 
     def terms(self, worker: int, demand: Demand) -> Terms:
@@ -72,9 +79,9 @@ class Owner:
         return room
 
     def _feed(self) -> None:
-        """A batch is queued behind the running one only if it is full. Otherwise more may yet come for it."""
-        runner, packer = self.runner, self._packer
-        while runner.batches == self._running < 1 + (packer.rows >= self._verifier.max_batch):
+        """A batch that is not full waits for the running one, and then for the workers that were in that one."""
+        runner, packer, full = self.runner, self._packer, self._verifier.max_batch
+        while runner.batches == self._running < (2 if packer.rows >= full else not self._awaited):
             if not (batch := packer.pack()).jobs:
                 break
             self._running += 1
@@ -88,11 +95,21 @@ class Owner:
             for place, verdict in zip(places, verdicts, strict=False):
                 pending.verdicts[place] = verdict
         self._answer(verified.typical)
+        self._awaited = {pending.tenant for pending, _ in batch.spans if not pending.tenant.unanswered}
+        if self._linger is not None:
+            self._linger.cancel()
+        if self._awaited:
+            linger_s = min(LINGER_PART * self._cost.fixed_s, LONGEST_LINGER_S)
+            self._linger = self._clock.call_at(self._clock.time() + linger_s, self._stop_lingering)
         self._feed()
         if self._on_batch is not None:
             for name, job in batch.jobs.items():
                 job.session = name
             self._on_batch(list(batch.jobs.values()), verified)
+
+    def _stop_lingering(self) -> None:
+        self._awaited.clear()
+        self._feed()
 
     def _answer(self, typical: bool) -> None:
         now = self._clock.time()

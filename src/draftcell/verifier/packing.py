@@ -15,6 +15,12 @@ from draftcell.sessions.session import TOKEN_TYPE
 from draftcell.verifier.messages import Row, Slice
 
 NOTHING = Verdict([], Finish.NOT_YET)
+TAG = b" of tenant "
+
+
+def untagged(key: bytes) -> bytes:
+    """The name that a worker has for one of the verifier's keys."""
+    return key.partition(TAG)[0]
 
 
 @dataclass(slots=True, eq=False)

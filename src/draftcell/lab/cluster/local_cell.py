@@ -1,4 +1,4 @@
-"""One cell on this machine, left running for people to try."""
+"""One station on this machine, left running for people to try."""
 
 import asyncio
 import shlex
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from draftcell.errors import UserError
 from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
 from draftcell.lab.cluster.processes import Child, Children, Ports
-from draftcell.lab.scenario.spec import FIRST_PORT, LONGEST_S, PACKAGED, fleet_for, load_scenario
+from draftcell.lab.scenario.spec import FIRST_PORT, LONGEST_S, PACKAGED, StationSpec, fleet_for, load_scenario
 from draftcell.lab.shaper.preamble import parse_address
 from draftcell.settings import ControlSettings, Fleet, ModelSettings, PolicyName, save_fleet
 from draftcell.tomlfile import read_toml, write_toml
@@ -22,18 +22,28 @@ PORTS = 10
 RESTART_AFTER_S = 3.0
 WATCH_EVERY_S = 0.25
 MODEL_WITHIN_S = 1800.0  # the first start may download it
-LOAD_PROCESSES = 4
+LOAD_PROCESSES = 4  # for each cell
+HUB_VERIFIER = {"max_batch": 256, "fixed_ms": 10.0}
 
 
-def prepare_fleet(data: Path, model: str | None, policy: PolicyName | None, port: int | None) -> Fleet:
+def prepare_fleet(
+    data: Path, model: str | None, policy: PolicyName | None, port: int | None, cells: int | None = None
+) -> Fleet:
     """The folder's own fleet file if it has one, changed only by the options given. Nothing is written yet."""
     path = data / FLEET_FILE
-    fresh = fleet_for(load_scenario(CROWD), ControlSettings(), count(port or FIRST_PORT))
+    scenario = load_scenario(CROWD)
+    if cells is not None and cells > 1:
+        hub, group = StationSpec(server=0, cells=tuple(range(cells))), replace(scenario.phones[0], cells=cells)
+        verifier = replace(scenario.verifier, **HUB_VERIFIER)
+        scenario = replace(scenario, stations=(hub,), phones=(group,), verifier=verifier)
+    fresh = fleet_for(scenario, ControlSettings(), count(port or FIRST_PORT))
     if model is not None:
         fresh = replace(fresh, model=ModelSettings(name=str(Path(model).absolute()) if Path(model).is_dir() else model))
     fleet = read_toml(path, Fleet) if path.exists() else fresh
     if model is not None and fresh.model.name != fleet.model.name:
         raise UserError(f"{path}: its sessions belong to the model {fleet.model.name}, so choose another --data")
+    if cells is not None and len(fleet.cells) != cells:
+        raise UserError(f"{path}: its number of cells is {len(fleet.cells)}, so edit it or choose another --data")
     if port is not None and fleet.servers[0].port != port:
         raise UserError(f"{path}: its first port is {fleet.servers[0].port}, so edit it or choose another --data")
     return replace(fleet, control=replace(fleet.control, policy=policy or fleet.control.policy))
@@ -58,7 +68,8 @@ async def run_cell(data: Path, fleet: Fleet, phones: int) -> None:
                 print(f"Starting {len(fleet.servers)} servers with the model {fleet.model.name}", flush=True)
                 await (cluster.start(within_s=MODEL_WITHIN_S) if real else cluster.start())
                 if phones:
-                    cluster.start_phones(_crowd(data, fleet, phones), phones, time.time(), LOAD_PROCESSES)
+                    most = LOAD_PROCESSES * len(fleet.cells)
+                    cluster.start_phones(_crowd(data, fleet, phones), phones, time.time(), most)
                 await _introduce(cluster)
                 await _watch(cluster)
 
@@ -72,8 +83,9 @@ def _claim(ports: Ports, fleet: Fleet) -> None:
 
 def _crowd(data: Path, fleet: Fleet, phones: int) -> Path:
     scenario = load_scenario(CROWD, fleet.model.seed)
-    group = replace(scenario.phones[0], count=phones)
-    write_toml(data / "crowd.toml", replace(scenario, duration_s=LONGEST_S, phones=(group,), faults=()))
+    counts = {cell.id: len(range(place, phones, len(fleet.cells))) for place, cell in enumerate(fleet.cells)}
+    groups = tuple(replace(scenario.phones[0], cell=cell, count=count) for cell, count in counts.items() if count)
+    write_toml(data / "crowd.toml", replace(scenario, duration_s=LONGEST_S, phones=groups, faults=()))
     return data / "crowd.toml"
 
 

@@ -3,6 +3,7 @@
 from typing import cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from draftcell.cell.node import Node
 from draftcell.engine.batch_event import batch_event
@@ -25,6 +26,7 @@ from draftcell.protocol.workers import Workers
 from draftcell.server.station.plan import plan_workers
 from draftcell.settings import Fleet, ServerSettings
 from draftcell.verifier.owner import Owner
+from draftcell.verifier.packing import untagged
 
 
 class Hardware(Struct, frozen=True, kw_only=True):
@@ -115,5 +117,7 @@ class Machine:
         return Node(self.name, self.member.start + number, fleet, *ports, Credentials(None), worker=(workers, number))
 
     def _batch(self, jobs: list[Job], verified: Verified) -> None:
+        if len(self.nodes) > 1:
+            jobs = [replace(job, session=untagged(job.session)) for job in jobs]
         if (event := batch_event(self.verifier, self._prefixes, jobs, verified)) is not None:
             self._record(verified.start, "batch", server=self.number, end=verified.end, **event)

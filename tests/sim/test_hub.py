@@ -1,0 +1,57 @@
+"""Cells in several workers, on one verifier."""
+
+import msgspec
+import pytest
+
+from draftcell.lab.report.report import assess
+from draftcell.lab.scenario.spec import Scenario, fleet_for
+from draftcell.lab.sim.cluster import Cluster, as_events
+from draftcell.lab.sim.faults import Faults
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.run import simulate
+from draftcell.settings import ControlSettings
+
+PHONES = {
+    "join_s": [0, 1], "draft_tokens_s": [5, 30], "agreement": [0.4, 0.9], "channel": [0.3, 1],
+    "round_trip_ms": [10, 40], "prompt_bytes": [30, 300], "reply_tokens": [20, 80],
+}  # fmt: skip
+CACHE = {"per_token_ms": 0.02, "prefill_token_ms": 0.02, "cache_tokens": 60_000}
+
+
+def hub(counts, seconds, verifier=(), group=(), **more):
+    spec = {
+        "seed": 3,
+        "duration_s": seconds,
+        "warmup_s": 2,
+        "verifier": {"max_batch": 128, "fixed_ms": 80, **dict(verifier)},
+        "uplink": {"capacity_mbit_s": 40},
+        "stations": [{"server": 0, "cells": list(range(len(counts)))}],
+        "phones": [PHONES | {"cell": cell, "count": count, **dict(group)} for cell, count in enumerate(counts)],
+    }
+    return msgspec.convert(spec | more, Scenario)
+
+
+def test_uneven_cells_get_as_much_from_workers_as_from_one_process():
+    scenario = hub([450, 150, 20, 5], 6)
+    alone, shared = (simulate(scenario, ControlSettings(), hardware=Hardware(cores=cores)) for cores in (1, 4))
+    assert shared.held and shared.goodput_tokens_s > 0.93 * alone.goodput_tokens_s
+    assert shared.cells[0].goodput_tokens_s > 0.9 * alone.cells[0].goodput_tokens_s
+
+
+@pytest.mark.parametrize("kind", ["kill", "partition", "drain", "power_cut"])
+def test_a_hub_with_a_cache_trees_lending_and_moving_riders_rides_out_a_fault(kind):
+    group, faults = {"prefix": "trips", "ranked": 3, "move_s": [6, 20]}, [{"at_s": 4, "kind": kind, "for_s": 2}]
+    scenario = hub([30, 15, 5], 13, CACHE, group, lend=True, prefix_bytes={"trips": 2000}, faults=faults)
+    report = simulate(scenario, ControlSettings(), hardware=Hardware(cores=4))
+    assert report.held, report.promises
+
+
+def test_a_lost_hubs_cells_are_dealt_out_to_its_heirs():
+    scenario = hub([5] * 4, 6, faults=[{"at_s": 3, "kind": "kill", "servers": [0], "for_s": 100}])
+    cluster = Cluster(scenario, fleet_for(scenario, ControlSettings()), Hardware(cores=4), 1)
+    cluster.begin()
+    Faults(cluster).plan(scenario.faults[0])
+    cluster.run_to(6)
+    assert sorted(cluster.primary(cell).name for cell in range(4)) == ["s1", "s1", "s2", "s2"]
+    cluster.end()
+    assert assess(as_events(cluster.history()), scenario, "flow").held
