@@ -69,10 +69,13 @@ class CellFiles:
         return f"{hit.file.path} is damaged" if hit else ""
 
     def open(self, check_all: bool = False) -> Stored:
-        """Load all that is sound. It writes nothing."""
-        paths = sorted(self._listed())
-        self._logs = sorted((Log(OpenFile(p)) for p in paths if LOG.fullmatch(p.name)), key=lambda log: log.number)
-        self.segments = [Segment(OpenFile(path)) for path in paths if SEGMENT.fullmatch(path.name)]
+        """Load all that is sound. It writes nothing.
+
+        Another cell's epochs, lines and ranks mean nothing here, so its files are left to be set aside as strangers.
+        """
+        paths = sorted(path for path in self._listed() if f".{self.path.name}" in path.suffixes)
+        self._logs = sorted((Log(OpenFile(p)) for p in paths if LOG.fullmatch(p.stem)), key=lambda log: log.number)
+        self.segments = [Segment(OpenFile(path)) for path in paths if SEGMENT.fullmatch(path.stem)]
         read = {log: log.read() for log in self._logs}
         manifests = [body for bodies, _ in read.values() for body in bodies if body.startswith(MANIFEST)]
         manifest = msgspec.msgpack.decode(manifests[-1][1:], type=Manifest) if manifests else Manifest()

@@ -92,8 +92,8 @@ class OpenFile:
 
 
 def new_file(folder: Path, name: str) -> OpenFile:
-    """The name gets a random end, so that no rider knows the file's salt."""
-    return OpenFile(folder / f"{name}-{secrets.token_hex(4)}", os.O_CREAT | os.O_EXCL)
+    """The name gets a random part, so that no rider knows the file's salt, and then says whose file it is."""
+    return OpenFile(folder / f"{name}-{secrets.token_hex(4)}.{folder.name}", os.O_CREAT | os.O_EXCL)
 
 
 def sync_folder(folder: Path) -> None:

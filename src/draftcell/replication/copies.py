@@ -20,6 +20,7 @@ class Copies(dict[int, SessionLog]):
         self._sweep_at = 0.0
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
+        erasures.listeners.append(lambda new: self.purge())  # files that were set aside may hold that text too
 
     def __missing__(self, cell: int) -> SessionLog:
         self[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s, self._erasures)
