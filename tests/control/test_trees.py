@@ -58,8 +58,9 @@ def test_a_tight_limit_on_a_batchs_tokens_is_kept_and_spent_on_the_best():
 
 @pytest.mark.parametrize("policy", ["lockstep", "loose", "cohorts", "naive"])
 def test_a_ranked_drafter_obeys_plain_orders(policy):
-    report = run(ranked(seconds=12), policy)
-    plain = run(ranked(seconds=12, ranked=0), policy)
+    """Measured over enough rounds that one more or less is well within the margin."""
+    report = run(ranked(seconds=28), policy)
+    plain = run(ranked(seconds=28, ranked=0), policy)
     assert report.held and report.goodput_tokens_s == pytest.approx(plain.goodput_tokens_s, rel=0.08)
 
 

@@ -152,7 +152,7 @@ def test_a_least_count_that_a_repeated_key_could_meet_is_refused_by_name():
 def test_a_model_that_has_seen_calls_and_may_make_none_is_held_to_words(tiny):
     call = {"id": "a", "function": {"name": "fares", "arguments": "{}"}}
     chat = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "a", "content": "2.80"}]
-    grammar = ChatBody.parse(json.dumps({"messages": chat})).request(tiny.text, 9).decoding.grammar
+    grammar = ChatBody.parse(json.dumps({"messages": chat}).encode()).request(tiny.text, 9).decoding.grammar
     assert not tiny.vet(asking(grammar))
     assert all(takes(grammar, text) for text in ("", "It is < 3 pounds.\n"))
     assert not any(takes(grammar, text) for text in ("<tool_call>", "\n<help_tool>", "Wait. <tool_call_2>"))
