@@ -99,3 +99,14 @@ All are in `tests/disk/`, where those of the SQLite folder's bugs have moved.
 | Files deleted, replaced, cut or overwritten under a server, also during a write or a read | `test_disturbed_files.py`, `test_damaged_server.py` |
 | A kill or an error at each step; a bad header in an old folder | `test_steps.py` |
 | A full disk; a writer process that fails; a program that holds the files open | `test_full_disk.py`, `test_writer.py`, `test_folder.py` |
+
+## On a quiet machine
+
+Three alternating runs on 32 cores of an AMD EPYC. The host withheld CPU during the first pair; phones ran 3 ms late at p99 there, and 1 ms in the others.
+
+| | 6b1ba53 | 55dc5ea |
+| --- | --- | --- |
+| Opening a million sessions (`benchmarks/opening.py`) | 1.75, 1.00, 1.08 s | 0.34, 0.30, 0.37 s |
+| A search; memory | 176 to 311 µs; 11 MB | 32 to 35 µs; 35 MB |
+| `rush-hour`, with every promise kept | 6,209; 6,266; 6,264 | 6,230; 6,272; 6,274 |
+| CPU of that whole run, phones and shaper included | 198, 167, 168 s | 202, 173, 182 s |
