@@ -1,8 +1,12 @@
 """A rider whose drafter stops working gets about what one with no drafter gets."""
 
 import pytest
+from control.test_cells import FLOW, small
+from msgspec.structs import replace
 from simulated import fleet, tokens_s
 
+from draftcell.control.estimates.phones import Estimates
+from draftcell.lab.sim.run import simulate
 from draftcell.models.standin.ranked_drafter import PacedRankedDrafter
 
 MARK = 0.651  # the agreement of the four phones whose drafters fail
@@ -35,3 +39,15 @@ def rate(monkeypatch, fault, from_s):
 @pytest.mark.parametrize("fault", [hangs, raises, is_often_empty])
 def test_a_cell_does_not_keep_waiting_for_drafts(monkeypatch, fault):
     assert rate(monkeypatch, fault, from_s=8) > 0.9 * rate(monkeypatch, hangs, from_s=0)
+
+
+def test_a_drafter_whose_drafts_found_no_room_in_a_batch_is_not_taken_for_stopped(monkeypatch):
+    forget, timed = Estimates.forget_drafter, []
+
+    def noting(estimates, seat):
+        timed.append(estimates.timed[seat])
+        forget(estimates, seat)
+
+    monkeypatch.setattr(Estimates, "forget_drafter", noting)
+    assert simulate(small("token-cost"), replace(FLOW, floor_tokens_s=0)).held
+    assert timed and not any(timed)

@@ -38,6 +38,7 @@ class Bidder:
     wanted: int = 0  # the length that is waited for
     filler: bool = False  # it takes the slots that are left over, as often as it can
     overdue_s: float = 0.0  # summed over the orders since its last draft
+    _drafted: bool = False  # since its order, even if the batch had no room to check that
     _remaining: int = 0
     _earned: float = 0.0  # this and the next two are fading sums over its turns with trees
     _turns: float = 0.0
@@ -56,7 +57,7 @@ class Bidder:
             self._earned = self._earned * TURN_FADE + gained - market.token_price * checked
             self._turns = self._turns * TURN_FADE + 1
             self._spent_s = self._spent_s * TURN_FADE + now - self.ordered_at
-        if self.wanted and not checked and not self.plan.slow:
+        if self.wanted and not (checked or self._drafted or self.plan.slow):
             self.overdue_s += max(now - self.ordered_at - self.plan.arrives_s, 0.0)
         passed_over, self._batch = batch - self._batch - 1, market.batches
         if self.filler:
@@ -95,6 +96,7 @@ class Bidder:
             order = Order(min(order.send_at, most), order.step, min(order.send_max, most), most)
             wanted = min(wanted, most)
         self.order, self.ordered_at, self.wanted, self._remaining = order, now, wanted, remaining
+        self._drafted = held > 0
         if remaining == 1 and plan.profit:
             # The last token needs no draft, and until it comes the phone cannot start on its next reply.
             self._auction.bid(self._seat, now, self._whole_bid(now, 0, 0.0), plan.profit, self._paid_until)
@@ -106,6 +108,7 @@ class Bidder:
 
     def bid(self, now: float, held: int) -> None:
         market, plan, wanted = self._market, self.plan, self.wanted
+        self._drafted |= held > 0
         profit, due_at = plan.profit, self.ordered_at + market.patience_s
         if self._paid_until < due_at:
             due_at = self._paid_until
