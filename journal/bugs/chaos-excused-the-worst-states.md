@@ -70,6 +70,8 @@ Five alarms were false, and the checks were made exact for them:
 
 [Six more](false-alarms-of-the-checks.md) were traced later.
 
+It still spared the last copy, and took the cell's own clock on trust. [Both were mended later](../judging-text-from-outside.md).
+
 ## What is left
 
 The simulator has no files and no processes. So `chaos` runs no plug-in's worker, and cannot see damaged files, name lookups, logs or certificates. Tests on real processes cover those.
