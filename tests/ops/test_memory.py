@@ -12,7 +12,7 @@ class Service:
 
 async def main():
     process.COLLECT_EVERY_S = 0.01
-    process._tune_interpreter()
+    process.tune_interpreter()
     for epoch in range(3):
         service, gone = Service(), asyncio.Event()
         service.itself = service

@@ -59,7 +59,7 @@ async def wait(node):
     print("leading", flush=True)
     await asyncio.sleep(1)
 
-process._until_placed = wait
+process.until_placed = wait
 main()
 """
 
