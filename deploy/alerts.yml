@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "The next failover of {{ $labels.instance }} may fail ({{ $labels.cause }}). See `draftcell status`."
 
+      - alert: DraftcellInDoubt
+        expr: draftcell_concern{cause="doubt"} == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A cell on {{ $labels.instance }} went on without a server, so some riders wait. See `draftcell status`."
+
       - alert: DraftcellCertificateEnding
         expr: draftcell_concern{cause="certificate"} == 1
         labels: { severity: ticket }

@@ -83,8 +83,9 @@ BUGS = {
         (Inheritance.merged, "theirs.whole and member in self._record.backers", "True")
     ],
     "a recovery that is content with two disks": [
-        (claims._recover, "if poll.awaited:", "if False:"),
-        (Election._decide, "if poll.awaited:", "if False:"),
+        (claims._recover, "if poll.short:", "if False:"),
+        (claims._recover, "tuple(poll.awaited))", "())"),
+        (Election._decide, "if poll.short:", "if False:"),
         (Inheritance.review, "census_at >= self.began_at or (", "(self._merged and self._record.quorum) or ("),
     ],
     "a store that is believed after any break": [
@@ -124,7 +125,8 @@ def planted(bug):
             names = {}
             exec(source, function.__globals__, names)
             stack.callback(setattr, function, "__code__", function.__code__)
-            function.__code__ = names[function.__name__].__code__
+            mutant = names[function.__name__]
+            function.__code__ = (mutant.fget if isinstance(mutant, property) else mutant).__code__
         yield
 
 

@@ -93,6 +93,20 @@ def waits_for(sim, *names, for_s=3.0):
     assert any(each and each.awaited == list(names) and way_on in each.waiting_for for each in reports), sim.describe()
 
 
+def doubts(sim, name, for_s=3.0):
+    """Cell 0 goes on without that server and says so. A request with no vouch gets neither a token nor an error."""
+    sim.run_until(lambda: sim.record(0).unmerged == (name,) and sim.serving(), 5, "the cell to be served in doubt")
+    probe, until_s = Probe(sim), sim.now_s + for_s
+    probe.send(wire.Ask(1, LONG))
+    while sim.now_s < until_s:
+        sim.run_for(0.5)
+        probe.resume(LONG, LONG.max_tokens)
+    assert probe.all(wire.Refuse) and not probe.all(wire.Admit | wire.Ack | wire.Error)
+    probe.link.close()
+    assert sim.primary().status(0).awaited == [name]
+    assert any(f"`draftcell recover --without {name}`" in each.text for each in sim.primary().node.concerns())
+
+
 def tokens_s(sim, phones, for_s=5):
     since_s = sim.now_s
     sim.run_for(for_s)

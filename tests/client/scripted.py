@@ -146,9 +146,9 @@ class World(Listener):
                 error.add_note(f"step {number}: {step}")
                 raise
 
-    def ask(self, request):
+    def ask(self, request, new=False):
         self.outcome = "running"
-        self.session = self.phone.ask(wire.Request(**request), self)
+        self.session = self.phone.ask(wire.Request(**request), self, new)
 
     def rank(self):
         self.drafter = RankedDrafter()

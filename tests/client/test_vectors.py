@@ -18,7 +18,18 @@ def load(name):
 
 SCRIPTS = {
     name: steps
-    for file in ("acks", "addresses", "blackouts", "drafts", "failover", "relays", "trees", "pacing", "packed")
+    for file in (
+        "acks",
+        "addresses",
+        "blackouts",
+        "drafts",
+        "failover",
+        "relays",
+        "trees",
+        "pacing",
+        "packed",
+        "vouching",
+    )
     for name, steps in load(file).items()
 }
 
@@ -28,6 +39,7 @@ def test_wire_encoding(vector):
     message, data = to_message(vector["message"]), bytes.fromhex(vector["hex"])
     decoder = wire.from_phone if isinstance(message, wire.FromPhone) else wire.to_phone
     encoders = {wire.Ask: wire.encode_ask, wire.Resume: wire.encode_resume, wire.Draft: wire.encode_draft}
+    encoders[wire.Status] = wire.encode_status
     assert encoders.get(type(message), wire.encode)(message) == data
     assert decoder.decode(data) == message
 

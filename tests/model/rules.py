@@ -71,18 +71,22 @@ class Fleet:
         return any(row.old.second < folder.filters.get((key[0], line), 0) for line in (None, row.old.line))
 
     def kept(self, folder, key, row):
+        """The row, if it lives. One that would expire takes the stamp of a saved request that it matches."""
         if self.filtered(folder, key, row):
-            return False
-        matches = (text and key == each and begins(row.text, text) for each, text in folder.waits)
-        return self.fresh(folder, row.stamp) or (not self.broken("wait-restamps") and any(matches))
+            return None
+        if self.fresh(folder, row.stamp):
+            return row
+        waits = () if self.broken("wait-restamps") else folder.waits.items()
+        matching = (stamp for (each, text), stamp in waits if text and key == each and begins(row.text, text))
+        return next((row._replace(stamp=stamp) for stamp in matching), None)
 
     def sweep(self, server, cell):
         folder = server.folders[cell]
         folder.waits = {wait: stamp for wait, stamp in folder.waits.items() if self.fresh(folder, stamp)}
-        rows = {
-            k: row for k, row in folder.rows.items() if self.kept(folder, k, row) and not self.erased(server, k, row)
-        }
-        folder.rows, folder.frames = rows, {key: folder.frames[key] for key in rows}
+        rows = {k: self.kept(folder, k, row) for k, row in folder.rows.items() if not self.erased(server, k, row)}
+        folder.rows, folder.frames = ({k: d[k] for k in rows if rows[k]} for d in (folder.rows, folder.frames))
+        for key in folder.rows:
+            put(folder, key, rows[key])
 
     def hear(self, server, erasures):
         if not erasures <= server.erasures:
@@ -152,6 +156,7 @@ class Fleet:
     def merge(self, term, server):
         self.meet(term, server)
         for key, theirs in server.folders[term.cell].rows.items():
+            theirs = self.kept(term.folder, key, theirs) or theirs
             ours, alive = term.folder.rows.get(key), self.fresh(term.folder, theirs.stamp)
             any_age = ours and term.lead.doubt and key not in term.lead.cleared and self.broken("wait-restamps")
             if (any_age or self.kept(term.folder, key, theirs)) and not self.erased(term.server, key, theirs):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from planted import planted
 from sim.test_differing import LONG_REPLIES, wavering
 from sim.test_skip import between
-from simulated import LONG, Probe, acks_sent, flowing, running, stored, waits_for
+from simulated import LONG, Probe, acks_sent, doubts, flowing, running, stored
 
 from draftcell.lab.sim.records import RecordClient
 from draftcell.lab.sim.world import ViolationError
@@ -24,7 +24,7 @@ def rider(sim):
 
 def reaches_the_mark(sim, probe):
     """A resume from the very start gets all that was ever shown in its first ack, within 5 s."""
-    sim.run_until(sim.serving, 4, "the cell to be served")
+    sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 4, "the cell to be served with no doubt")
     again = Probe(sim)
     again.resume(LONG, 0)
     sim.run_until(again.tokens, 1, "the saved tokens", step_s=0.001)
@@ -46,7 +46,7 @@ def test_a_skipped_standby_and_a_forgetful_primary_wait_for_the_whole_copy(damag
     wake = sim.faults.inject("pause", sim.machines["s1"])
     sim.faults.inject(damage)()
     mend()
-    waits_for(sim, "s1", for_s=8)
+    doubts(sim, "s1", for_s=8)
     wake()
     reaches_the_mark(sim, probe)
     sim.conclude(waits_from_s=sim.now_s + 3)
@@ -62,7 +62,7 @@ def test_old_disks_after_a_power_cut_wait_for_the_whole_copy_and_give_no_error(o
     mend()
     starts["s0"]()
     starts["s2"]()
-    waits_for(sim, "s1")
+    doubts(sim, "s1")
     early = Probe(sim, sim.machines["s0"])
     early.resume(LONG, len(probe.tokens()))
     sim.run_for(3)
@@ -155,7 +155,7 @@ def test_an_operator_goes_on_without_a_server_whose_later_return_does_no_harm(se
     start_gone = starts.pop("s0")
     for start in starts.values():
         start()
-    waits_for(sim, "s0")
+    doubts(sim, "s0")
     sim.faults.go_on_without("s0")
     sim.run_until(sim.serving, 2, "a recovery")
     probe = rider(sim)
@@ -173,7 +173,7 @@ def test_the_operators_word_does_not_apply_to_a_later_fault():
     sim.run_for(6)
     starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s0", "s2")]
     starts[0]()
-    waits_for(sim, "s2")
+    doubts(sim, "s2")
 
 
 @pytest.mark.parametrize("ailment", ["hang_verifier", "full_disk", "cut_from_records"])
@@ -263,7 +263,7 @@ def test_a_deposed_primary_goes_on_without_its_successor_only_in_a_later_epoch()
     assert not flowing(sim, 5)
     reconnect()
     reconnect_blank()
-    waits_for(sim, "s1")
+    doubts(sim, "s1")
     sim.faults.go_on_without("s1")
     sim.run_until(sim.serving, 5, "a recovery")
     assert sim.record(0).epoch > epoch

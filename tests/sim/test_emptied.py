@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import running
+from simulated import doubts, running
 
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.operations import retire
@@ -36,7 +36,7 @@ def empty_a_listed_standby(out_of_the_file=True):
 
 def test_the_cell_waits_for_the_copy_that_is_left():
     sim, repairs = empty_a_listed_standby()
-    assert sim.record(0).epoch > 1 and not sim.serving()
+    doubts(sim, "s0")
     for repair in repairs:
         repair()
     sim.settle()

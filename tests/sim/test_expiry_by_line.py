@@ -168,10 +168,12 @@ def test_one_servers_wrong_fleet_file_expires_nothing_in_a_cell_that_waits_for_i
     sim.faults.inject("power_cut")()
     sim.run_until(lambda: odd.process.alive, 2, "its start", step_s=0.0001)
     odd.node.reload(replace(sim.fleet, cells=sim.fleet.cells[1:]))
+    mend = sim.store.cut_off(None)  # or it would be served without that server, and its sessions would age
     sim.run_for(25)
     assert not sim.serving()
+    mend()
     odd.node.reload(sim.fleet)
-    sim.run_until(sim.serving, 5, "the cell to be served")
+    sim.run_until(sim.whole, 5, "the cell to be served")
     assert resumable(sim)
 
 

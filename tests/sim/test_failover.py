@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 import pytest
-from simulated import LONG, Probe, acks_sent, events, flowing, running, stored, target, waits_for
+from simulated import LONG, Probe, acks_sent, doubts, events, flowing, running, stored, target, waits_for
 from warm import shared
 
 from draftcell.lab.sim.machine import Hardware
@@ -74,7 +74,7 @@ def test_a_lone_disk_after_a_power_cut_waits_and_says_why():
     waits_for(sim, "s1", "s2")
     repairs[2]()
     sim.run_for(1)
-    waits_for(sim, "s1")
+    doubts(sim, "s1")
     repairs[1]()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
@@ -96,7 +96,7 @@ def test_a_server_left_alone_shows_nothing_until_the_others_return():
     restart = sim.faults.inject("kill", standby)
     assert not flowing(sim, 4)
     repair()
-    waits_for(sim, standby.name)
+    doubts(sim, standby.name)
     restart()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
@@ -237,7 +237,7 @@ def test_a_second_fault_while_the_records_are_down_stalls_the_cell_and_loses_not
     assert not flowing(sim, 5)
     assert "record store" in sim.machines["s1"].status(0).waiting_for
     repair()
-    waits_for(sim, "s0")
+    doubts(sim, "s0")
     restart()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
@@ -299,13 +299,13 @@ def test_a_record_lost_with_the_primary_stops_the_cell_until_an_operator_recover
 def test_a_rolled_back_record_gives_no_epoch_twice_and_no_stale_primary():
     sim = shared(running)
     old, stale = sim.store.values[0], sim.members()[1]
-    wake = sim.faults.inject("pause", stale)
+    wake, dated = sim.faults.inject("pause", stale), sim.record(0).dated
     sim.run_for(2)
     sim.store.values[0], sim.store.tampered = old, True
     repair = sim.faults.inject("kill")
     wake()
-    waits_for(sim, "s0", for_s=4)
-    assert sim.record(0).epoch == 1
+    doubts(sim, "s0", for_s=4)
+    assert sim.record(0).dated > dated  # by a recovery, and no takeover
     repair()
     back_s = sim.now_s
     sim.settle()

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 from sim.test_doubt import reaches_the_mark
-from simulated import LONG, Probe, flowing, running, waits_for
+from simulated import LONG, Probe, doubts, flowing, running
 
 from draftcell.cell.former import FormerCandidates
 from draftcell.server.candidates_file import FILE_NAME, former_candidates
@@ -65,7 +65,10 @@ def test_nor_is_it_founded_again_on_eight_new_servers(servers, home, restarted):
     sim.watch.give_up()  # it expects a whole copy among the record's servers
     wakes = moved_to_blank_servers(sim, home)
     sim.run_for(5)
-    assert not sim.store.values and awaited(sim) >= {f"s{number}" for number in range(int(home[1:]))}
+    if len(wakes) == 1:
+        doubts(sim, "s0")
+    else:
+        assert not sim.store.values and awaited(sim) >= {f"s{number}" for number in range(int(home[1:]))}
     for wake in wakes:
         wake()
     if restarted:  # so that none is the primary, or remembers the earlier fleet file
@@ -91,7 +94,6 @@ def test_a_station_is_added_although_a_far_server_is_dead():
     assert 1 not in sim.machines["s10"].node.cells
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that a cell was added is known only in memory")
 def test_a_station_is_added_although_a_far_server_is_dead_and_the_others_have_restarted():
     sim = running(1, servers=12, for_s=1)
     dead = sim.machines["s9"]
@@ -108,18 +110,19 @@ def test_a_founding_leaves_no_link_to_a_far_server():
     assert not sim.machines["s9"].host.ends and not sim.machines["s9"].node.cells
 
 
-def test_a_founding_that_no_server_saw_coming_goes_on_by_the_operators_word():
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_founding_is_in_doubt_until_a_far_server_answers_or_is_given_up(returns):
     sim = running(1, servers=12, for_s=1)
     sim.watch.give_up()
-    sim.faults.inject("kill", sim.machines["s9"])
+    start_far = sim.faults.inject("kill", sim.machines["s9"])
     starts = [sim.faults.inject("wipe", machine) for name, machine in sim.machines.items() if name != "s9"]
     sim.faults.inject("lose_record")
     for start in starts:
         start()
-    sim.run_for(5)
-    assert not sim.store.values and awaited(sim) == {"s9"}
-    sim.faults.go_on_without("s9")
-    sim.run_until(sim.serving, 5, "the founding")
+    doubts(sim, "s9")
+    start_far() if returns else sim.faults.go_on_without("s9")
+    sim.run_until(sim.whole, 5, "the doubt to end")
+    assert not sim.machines["s9"].node.cells
 
 
 def test_a_cell_counts_as_added_only_while_it_has_its_first_candidates():
@@ -154,7 +157,7 @@ def test_a_recovery_waits_for_a_former_candidate_only_while_its_text_could_be_al
     for start in [sim.faults.inject("kill", sim.machines[name]) for name in sim.record(0).holders]:
         start()
     if not served_s:
-        waits_for(sim, "s0", for_s=30)
+        doubts(sim, "s0", for_s=30)
         sim.faults.go_on_without("s0")
     sim.run_for(5)
     assert flowing(sim)

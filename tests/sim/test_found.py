@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, events, flowing, running, scenario, stored, target, waits_for
+from simulated import LONG, Probe, doubts, events, flowing, running, scenario, stored, target
 from warm import shared
 
 from draftcell.cell.peers import Peers
@@ -165,8 +165,8 @@ def test_a_swap_that_only_the_primary_knows_of_is_rolled_back():
         end.far.broken()
     sim.faults.full_disk(late)
     wake()
-    waits_for(sim, "s0")
-    assert sim.record(0).epoch == 1
+    doubts(sim, "s0")
+    assert "s2" not in sim.record(0).names
     for repair in (heal, unmute, restart):
         repair()
     sim.conclude(waits_from_s=sim.now_s + 3)
@@ -256,7 +256,7 @@ def test_a_swap_that_timed_out_is_older_than_the_one_that_took_its_place():
     store.values[0], store.tampered = before, True
     assert store.swap(0, before, swaps[0][2])
     restart = sim.faults.inject("kill")
-    waits_for(sim, "s0")
+    doubts(sim, "s0")
     restart()
     sim.conclude(waits_from_s=sim.now_s + 3)
 

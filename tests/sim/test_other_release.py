@@ -1,6 +1,6 @@
 """A server of another release is refused by name, and counts as silent."""
 
-from simulated import flowing, running
+from simulated import doubts, flowing, running
 
 from draftcell import __version__
 
@@ -30,8 +30,7 @@ def test_a_recovery_waits_for_a_server_of_another_release_as_for_a_dead_one(monk
     for start in [sim.faults.kill(sim.machines[name]) for name in ("s0", "s2", "s3")]:
         start()
     sim.run_for(6)
-    assert not flowing(sim)
-    assert sim.machines["s0"].node.status().cells[0].awaited == ["s1"]
+    doubts(sim, "s1")
     sim.faults.kill(sim.machines["s1"])()
     sim.run_for(6)
     assert len(flowing(sim)) == 6

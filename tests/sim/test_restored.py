@@ -1,7 +1,7 @@
 """Disks and record stores that come back old. A reply may wait, but never fails while its tokens exist."""
 
 import pytest
-from simulated import LONG, Probe, acks_sent, flowing, running, stored, waits_for
+from simulated import LONG, Probe, acks_sent, doubts, flowing, running, stored, waits_for
 from warm import shared
 
 from draftcell.protocol import phone as wire
@@ -30,7 +30,7 @@ def roll_back_two_disks(sim, good):
 def test_two_disks_are_rolled_back_and_the_good_one_is_late(good, late_s):
     sim = shared(running, LONG_REPLIES, for_s=8)
     start_good = roll_back_two_disks(sim, good)
-    waits_for(sim, good, for_s=late_s)
+    doubts(sim, good, for_s=late_s)
     start_good()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
@@ -39,10 +39,8 @@ def test_a_server_that_restarts_again_also_waits_for_the_late_disk():
     sim = shared(running, LONG_REPLIES, for_s=8)
     start_good = roll_back_two_disks(sim, "s2")
     sim.run_for(4)
-    epoch = sim.record(0).epoch
     sim.faults.inject("kill")()
-    waits_for(sim, "s2", for_s=5)
-    assert sim.record(0).epoch == epoch
+    doubts(sim, "s2", for_s=5)
     start_good()
     sim.conclude(waits_from_s=sim.now_s + 3)
 
@@ -133,7 +131,7 @@ def test_a_resume_gets_no_error_until_a_lost_disk_is_given_up():
     repairs = cut_power(sim)
     repairs["s0"]()
     repairs["s1"]()
-    waits_for(sim, "s2", for_s=22)
+    doubts(sim, "s2", for_s=22)
     early = Probe(sim)
     early.resume(LONG, 0)
     sim.run_for(3)
@@ -210,7 +208,7 @@ def test_a_server_that_only_the_restored_record_names_still_works_for_a_recovery
     sim.store.restore(snapshot)
     starts["s1"]()
     starts["s2"]()
-    waits_for(sim, "s0")
+    doubts(sim, "s0")
     starts["s0"]()
     sim.settle()
     sim.conclude(waits_from_s=sim.now_s)

@@ -2,7 +2,7 @@
 
 import pytest
 from planted import planted
-from simulated import acks_sent, flowing, longest_gap_s, running, waits_for
+from simulated import acks_sent, doubts, flowing, longest_gap_s, running
 from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
@@ -81,7 +81,7 @@ def a_skipped_standby_waits_for_the_disk_that_was_not_rolled_back():
     start_old, start_good = skip_then_lose(sim, mend_records, ("rollback", "s0"), ("kill", "s1"))
     start_old()
     sim.run_for(3)
-    waits_for(sim, "s1")
+    doubts(sim, "s1")
     start_good()
     sim.conclude(waits_from_s=sim.now_s + 3)
 

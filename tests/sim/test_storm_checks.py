@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import Probe, running
+from simulated import Probe, flowing, running
 
 from draftcell.cell.node import Node
 from draftcell.lab.sim.custody import Custody, texts_in
@@ -14,7 +14,8 @@ from draftcell.lab.sim.operations import retire
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol.peer import Head, Piece, encode
 from draftcell.protocol.phone import Request
-from draftcell.replication.replica import Replica
+from draftcell.replication.claims import Poll
+from draftcell.replication.doubt import Doubt
 from draftcell.replication.session_log import SessionLog
 
 SHORT_REPLIES = {"count": 2, "reply_tokens": 10, "think_s": 100}
@@ -155,15 +156,34 @@ def test_a_cell_that_is_changing_primaries_has_the_usual_wait_to_serve_again(com
         lasting.judge_waiting()
 
 
-def test_a_cell_that_waits_must_say_for_whom(monkeypatch):
+def test_a_cell_that_lacks_one_server_must_be_served(monkeypatch):
     sim = running()
     lasting = Lasting(sim, "kill", sim.machines["s2"], print)
     lasting.hold()
     assert lasting.leaves_a_way(store_troubled=False)
     sim.faults.inject("power_cut")()
     sim.run_for(5)
-    assert not (lasting.leaves_a_way(store_troubled=False) or sim.serving())
+    assert not lasting.leaves_a_way(store_troubled=False)
     lasting.judge_waiting()
-    monkeypatch.setattr(Replica, "awaited", [])
-    with pytest.raises(ViolationError, match="did not say that it awaited s2"):
+    monkeypatch.setattr(Poll, "short", Poll.awaited)
+    sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    with pytest.raises(ViolationError, match="lacked only s2"):
         lasting.judge_waiting()
+
+
+@pytest.mark.parametrize("saved", [True, False])
+def test_text_is_owed_to_a_rider_who_was_told_to_wait(saved, monkeypatch):
+    sim = running({"count": 2, "reply_tokens": 3000, "vouches": False}, retention_s=15, for_s=0)
+    Custody(sim, sound=True)
+    sim.run_for(3)
+    Lasting(sim, "kill", sim.machines["s2"], print).hold()
+    sim.faults.inject("power_cut")()
+    assert not flowing(sim, 15)
+    if saved:
+        assert flowing(sim, 8) == {0, 1}
+        return
+    monkeypatch.setattr(Doubt, "hold", lambda *request: None)
+    sim.primary().node.copies[0].table.waits.clear()
+    with pytest.raises(ViolationError, match="had waited"):
+        sim.run_for(8)

@@ -89,7 +89,8 @@ export class Phone {
   readonly primary: string | null;
   /** While there is no primary, why not, if any server has said. */
   readonly trouble: string | null;
-  ask(request: Ask): Reply;
+  /** Say `isNew` of a request whose seed the app has just drawn, so that a cell in doubt can serve it. */
+  ask(request: Ask, options?: { isNew?: boolean }): Reply;
   /** The operator's system prompts, by name. */
   prefixes(): Promise<Record<string, string>>;
   move(to: Cell): void;

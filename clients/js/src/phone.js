@@ -5,6 +5,7 @@ import { Links } from "./links.js";
 import { Quoter } from "./quoting.js";
 import { Reply } from "./reply.js";
 import { Session } from "./session.js";
+import { Voucher } from "./vouching.js";
 
 const TICK_MS = 50;
 
@@ -50,9 +51,12 @@ export class Phone {
     return this.primary ? null : this.#links.trouble;
   }
 
-  ask(request) {
+  /** A request is new if its seed is drawn here. An app that has just drawn its own may say so. */
+  ask(request, { isNew = false } = {}) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
-    this.#session = new Session(checkRequest(request), ++this.#tickets, this.#drafting, this.#quoter);
+    const checked = checkRequest(request);
+    const voucher = new Voucher(isNew === true || request.seed === undefined);
+    this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter);
     try {
       this.#session.enter(this.#hello.cell, this.#links);
       this.#tick();

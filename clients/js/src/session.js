@@ -21,6 +21,8 @@ export class Session extends EventTarget {
   accepted = 0;
 
   #ticket;
+  #nextTicket;
+  #voucher;
   #drafting;
   #quoter;
   #misses = 0;
@@ -40,11 +42,13 @@ export class Session extends EventTarget {
   /** When the last order came, if it asked for a draft. */
   #orderedAt = null;
 
-  constructor(request, ticket, drafting, quoter) {
+  constructor(request, nextTicket, voucher, drafting, quoter) {
     super();
     this.request = request;
     this.chain = new (drafting.ranked ? Tree : Chain)(request.maxTokens);
-    this.#ticket = ticket;
+    this.#ticket = nextTicket();
+    this.#nextTicket = nextTicket;
+    this.#voucher = voucher;
     this.#drafting = drafting;
     this.#quoter = quoter;
     drafting.restart(this);
@@ -73,7 +77,8 @@ export class Session extends EventTarget {
   ask(repeats = 0) {
     this.chain.unsend();
     const pacedMs = this.#admitted ? 0 : this.#links.pacer.waitMs;
-    const bytes = this.#send({ ticket: this.#ticket, ...(this.#admitted ? this.#resume() : this.#firstAsk()) });
+    const request = { ...this.#vouch(), ...(this.#admitted ? this.#resume() : this.#firstAsk()) };
+    const bytes = this.#send({ ticket: this.#ticket, ...request });
     // Each repeat waits twice as long, since on a thin uplink it only queues behind the one before.
     const waitMs = (ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE) * 2 ** Math.min(repeats, MOST_DOUBLINGS);
     this.#askAt = performance.now() + pacedMs + waitMs;
@@ -116,6 +121,15 @@ export class Session extends EventTarget {
     if (!this.running) return;
     this.leave();
     this.end(error ? { error } : { finish: "cancelled" });
+  }
+
+  /** The fields of a vouch, if one is due. It follows the hash, which is 0 for no tokens. */
+  #vouch() {
+    if (!this.#links.primary) return {};
+    const { epoch, doubt = 0 } = this.#links.primary.status;
+    const { vouch, renew } = this.#voucher.sending(this.#cell, epoch, doubt, this.chain.final.length > 0);
+    if (renew) this.#ticket = this.#nextTicket();
+    return vouch ? { text_hash: 0, vouch } : {};
   }
 
   #firstAsk() {

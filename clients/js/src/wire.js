@@ -62,15 +62,17 @@ const texts = checked("a map of str", (value) => Object.values(value).every(str.
 const files = checked("a map of files", (value) => Object.values(value).every(([hash]) => str.read(hash)));
 
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
+const VOUCH = { vouch: count };
 
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }, { relays: bool }],
-  [1, "Ask", { ticket: count, request }],
+  [1, "Ask", { ticket: count, request }, VOUCH],
   [
     2,
     "Resume",
     { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil },
     { text_hash: wide },
+    VOUCH,
   ],
   [
     3,
@@ -80,9 +82,16 @@ const MESSAGES = [
   ],
   [4, "Alive", { stamp: countOrNil, held_ms: count }, { lost: bool }],
   [5, "Leave", {}],
-  [8, "Compose", { ticket: count, request, version: wide, passages: array }],
+  [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH],
   [9, "Find", { version: count, station: str, credential: str }],
-  [16, "Status", { epoch: count, serving: bool, servers: listOf(str), padding: count }, UPLINK, { relayed: bool }],
+  [
+    16,
+    "Status",
+    { epoch: count, serving: bool, servers: listOf(str), padding: count },
+    UPLINK,
+    { relayed: bool },
+    { doubt: count },
+  ],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],

@@ -128,8 +128,8 @@ export class Script {
   }
 
   #actions = {
-    ask: ({ request: { max_tokens, ...rest } }) => {
-      this.reply = this.phone.ask({ ...rest, maxTokens: max_tokens });
+    ask: ({ request: { max_tokens, ...rest }, new: isNew }) => {
+      this.reply = this.phone.ask({ ...rest, maxTokens: max_tokens }, { isNew });
       this.#read(this.reply);
     },
     rank: () => {
@@ -187,7 +187,7 @@ export class Script {
         Object.fromEntries(
           Object.entries(wanted).map(([name, value]) => {
             const near = TIMES.includes(name) && Math.abs(message[name] - value) <= 1;
-            return [name, near ? value : message[name]];
+            return [name, near ? value : { vouch: 0, ...message }[name]];
           }),
         );
       assert.deepEqual(

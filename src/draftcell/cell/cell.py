@@ -15,15 +15,16 @@ from draftcell.cell.service import Resources, Service
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
-from draftcell.protocol.admin import CellStatus, Role
+from draftcell.protocol.admin import CellStatus, Role, StoredSession
 from draftcell.protocol.lending import Lent, Offer, Stock
 from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, SPARE_PINGS, STATUS_EVERY_S
 from draftcell.protocol.peer import Condition, Member
-from draftcell.protocol.phone import Alive, FromPhone, Status, encode
+from draftcell.protocol.phone import Alive, FromPhone, Status, encode_status
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
+from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
 
@@ -55,7 +56,7 @@ class Cell:
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool] = (None, False)
         self._status = self._current_status()
-        self._status_bytes = encode(self._status)
+        self._status_bytes = encode_status(self._status)
         self._rates = Rates(settings)
         self._beat: deque[PhoneConnection] = deque()  # those still to be looked at in this round of heartbeats
         self._beat_ends_at = 0.0
@@ -121,7 +122,7 @@ class Cell:
         """Tell every phone who leads. A new primary speaks first, on the links that phones keep spare."""
         before, self._status = self._status, self._current_status()
         if self._status != before:
-            self._status_bytes, now = encode(self._status), self.context.clock.time()
+            self._status_bytes, now = encode_status(self._status), self.context.clock.time()
             for connection in self.links():
                 self._send_status(connection, now)
 
@@ -173,7 +174,13 @@ class Cell:
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
             floor_tokens_s=round(service.scheduler.controller.floor.tokens_s, 2) if service else None,
             awaited=replica.awaited,
+            missing=list(service.primary.doubt.missing) if service else [],
+            waiting_sessions=service.primary.doubt.waiting if service else 0,
         )
+
+    def stored(self, session: Session) -> StoredSession:
+        whole = self.service is not None and self.service.primary.doubt.whole(session)
+        return StoredSession(session.id.hex(), session.tokens.tolist(), whole)
 
     # From the other servers.
 
@@ -327,7 +334,7 @@ class Cell:
             status = replace(self._status, relayed=bool(connection.relayed))
             if account is not None:
                 status.share_bytes_s, status.overhead_bytes = account.bytes_s, account.overhead_bytes
-            connection.send(encode(status))
+            connection.send(encode_status(status))
 
     def _current_status(self) -> Status:
         fleet, record = self._resources.fleet, self.replica.record
@@ -335,7 +342,8 @@ class Cell:
         servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server is not None]
         padding = self.settings.bytes_per_draft_token  # the upload of a padded draft is steered by its timing
         packed_ms = 0 if padding else PACKED_MS
-        return Status(record.epoch if record else 0, self.serving, servers, padding, packed_ms=packed_ms)
+        doubt = self.service.primary.doubt.name if self.service and self.serving else 0
+        return Status(record.epoch if record else 0, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt)
 
     def _heartbeat(self, now: float, elapsed_s: float) -> None:
         """Visit every link twice a second, a few at each tick, and speak if it is quiet or its share has changed."""

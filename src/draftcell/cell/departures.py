@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from draftcell.cell.service import Resources, Service
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Fetch, Fetched
+from draftcell.protocol.phone import Resume
 from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
@@ -44,15 +45,19 @@ class Departures:
             until, sender, fetch = self._kept.popleft()
             if now <= until:
                 service.session_manager.moved_away(fetch.phone, fetch.session, now)
-                service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch))
+                doubt = service.primary.doubt
+                sure = doubt.sure(fetch.phone, fetch.session, self._context.copy.table.get(fetch.session))
+                if fetch.doubting or not sure:
+                    doubt.hold(fetch.phone, Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash), now)
+                service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch, sure))
 
     def carry(self, answer: Fetched, asker: str, cell: int) -> None:
         self._context.send(asker, replace(answer, cell=cell, onward=None))
 
-    def _send(self, service: Service, sender: str, fetch: Fetch) -> None:
+    def _send(self, service: Service, sender: str, fetch: Fetch, sure: bool) -> None:
         context, answer = self._context, Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
-        session = context.copy.table.get(fetch.session)
-        if session is not None and session.head.phone == fetch.phone:
+        session, answer.doubted = context.copy.table.get(fetch.session), not sure
+        if sure and session is not None and session.head.phone == fetch.phone:
             answer.piece = replace(session.piece(0), touched=0, rank=(0, 0))  # they mean nothing in another cell
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
         if fetch.detour and fetch.asker not in ("", sender):

@@ -214,7 +214,7 @@ class Node:
         if cell is None or not cell.serving:
             return None
         table = cell.context.copy.table
-        return [StoredSession(s.id.hex(), s.tokens.tolist()) for s in table.touched_in(table.stamps())]
+        return list(map(cell.stored, table.touched_in(table.stamps())))
 
     def _hold(self, settings: CellSettings) -> Cell:
         fleet = self.resources.fleet

@@ -141,7 +141,9 @@ class Service:
         accounts = resources.listener.accounts
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
         migrations = Migrations(context, primary.epoch, resources.holders)
-        composer = Composer(table, resources.verifier.text, lambda: resources.listener.named, resources.generation)
+        composer = Composer(
+            table, resources.verifier.text, lambda: resources.listener.named, resources.generation, primary.doubt.whole
+        )
         loads = self._seats_elsewhere, lambda: resources.lender.hosted
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, resources.shape)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)

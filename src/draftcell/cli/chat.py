@@ -68,7 +68,7 @@ def chat(
         try:
             for line in _questions(interactive) if question is None else [question]:
                 try:
-                    turn = Turn(client, text, notes, secrets.randbits(63) if seed is None else seed, temperature)
+                    turn = Turn(client, text, notes, seed, temperature)
                     runner.run(turn.take(conversation, line))
                 except (ClientError, KeyboardInterrupt) as error:
                     notes.print(printable(f"draftcell: {error}" if str(error) else "stopped"), soft_wrap=True)
@@ -144,7 +144,7 @@ def _explain_wait(client: Client, notes: Console) -> None:
 class Turn:
     """Shows one reply, which may take more than one request."""
 
-    def __init__(self, client: Client, text: Text, notes: Console, seed: int, temperature: float) -> None:
+    def __init__(self, client: Client, text: Text, notes: Console, seed: int | None, temperature: float) -> None:
         self._client = client
         self._text = text
         self._notes = notes
@@ -169,7 +169,9 @@ class Turn:
 
     async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Said:
         client, settled, parts = self._client, ReplyText(self._text), []
-        with client.ask(Request(prompt, self._seed, max_tokens, self._temperature, (), prefix)) as reply:
+        seed = secrets.randbits(63) if self._seed is None else self._seed
+        request = Request(prompt, seed, max_tokens, self._temperature, (), prefix)
+        with client.ask(request, new=self._seed is None) as reply:
             hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, self._notes)
             try:
                 await reply.admission()

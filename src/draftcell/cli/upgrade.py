@@ -61,6 +61,7 @@ async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
                 f"to restart on {__version__}": [name for name in up if name not in new],
                 "to answer, or to name in --without": [name for name in answers if name not in dead | up.keys()],
                 "cells to be served": list(dark) if len(new) + len(dead) == len(answers) else [],
+                "cells in doubt": [str(cell.cell) for status in new.values() for cell in status.cells if cell.missing],
             }
             left = "; ".join(f"{step}: {', '.join(names)}" for step, names in steps.items() if names)
             if not left or time.monotonic() > deadline:

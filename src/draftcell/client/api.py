@@ -37,7 +37,14 @@ class Reply(Listener):
     """A reply under way. It advances whether or not anyone is reading, and has one reader."""
 
     def __init__(
-        self, clock: Clock, phone: Phone, text: Text | None, request: Request, patience_s: float, seat_within_s: float
+        self,
+        clock: Clock,
+        phone: Phone,
+        text: Text | None,
+        request: Request,
+        patience_s: float,
+        seat_within_s: float,
+        new: bool = False,
     ) -> None:
         self._phone = phone
         self._text = text
@@ -50,7 +57,7 @@ class Reply(Listener):
         self._read = 0
         self._settled: ReplyText | None = None  # it holds text back, which the next loop must get
         self._drafts_wanted = False
-        self._session = phone.ask(request, self)
+        self._session = phone.ask(request, self, new)
         self._patience = Patience(clock, patience_s, self._give_up, self._session.uploading)
 
     @property
@@ -230,10 +237,14 @@ class Client:
         line = self._phone.links.primary
         return None if line is None else line.url
 
-    def ask(self, request: Request, *, seat_within_s: float = math.inf) -> Reply:
-        """Start a reply. If refused it asks again when told, unless those waits add up to over `seat_within_s`."""
+    def ask(self, request: Request, *, new: bool = False, seat_within_s: float = math.inf) -> Reply:
+        """Start a reply. If refused it asks again when told, unless those waits add up to over `seat_within_s`.
+
+        Say `new` if this rider has never made the request, as when the seed was just drawn. Any other request waits
+        at a cell that is in doubt, since a missing server may hold a reply to it.
+        """
         self._check_open()
-        self._reply = Reply(self._clock, self._phone, self.text, request, self._patience_s, seat_within_s)
+        self._reply = Reply(self._clock, self._phone, self.text, request, self._patience_s, seat_within_s, new)
         return self._reply
 
     async def prefixes(self) -> dict[str, str]:

@@ -10,6 +10,7 @@ from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Line, Links
 from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, check_request
+from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.text import Text
 from draftcell.ports import Clock, Network
@@ -81,15 +82,13 @@ class Phone:
         """The unfinished session, if there is one."""
         return None if self._latest is None or self._latest.over else self._latest
 
-    def ask(self, request: Request, listener: Listener) -> Session:
+    def ask(self, request: Request, listener: Listener, new: bool = False) -> Session:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
         check_request(request)
         self.denial = None
-        self._ticket = self._ticket % LARGEST_COUNT + 1
-        session = Session(
-            self._clock, self.links, self._drafter, self._pace, self.quoter, self._ticket, request, listener
-        )
+        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new)
+        session = Session(self._clock, self.links, self._drafter, self._pace, *asking, request, listener)
         self._latest = session
         try:
             self.links.need(True)
@@ -99,6 +98,13 @@ class Phone:
             session.stop()
             raise
         return session
+
+    def _next_ticket(self) -> int:
+        self._ticket = self._ticket % LARGEST_COUNT + 1
+        return self._ticket
+
+    def _voucher(self, new: bool) -> Voucher:
+        return Voucher(new)
 
     def cancel(self) -> None:
         """Give up the seat. The listener hears nothing more, and asking the same again continues the reply."""
@@ -116,7 +122,7 @@ class Phone:
         if session := self.session:
             served_by = old_cell if session.from_cell is None else session.from_cell
             session.from_cell = None if served_by == cell or session.id is None else served_by
-            session.use(self.links)
+            session.use(self.links, cell)
             self.links.need(True)
 
     def close(self) -> None:

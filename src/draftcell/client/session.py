@@ -1,6 +1,7 @@
 """One request and its reply, as the phone sees them: asking, resuming, and joining acks into a gap-free text."""
 
 from array import array
+from collections.abc import Callable
 
 import msgspec
 
@@ -9,6 +10,7 @@ from draftcell.client.errors import ClientError, ContradictionError, RequestErro
 from draftcell.client.links import TICK_S, Links
 from draftcell.client.quoting import Quoter
 from draftcell.client.tree import Tree
+from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
@@ -82,11 +84,13 @@ class Session:
         drafter: Drafter | RankedDrafter,
         pace: Pace,
         quoter: Quoter,
-        ticket: int,
+        cell: int,
+        next_ticket: Callable[[], int],
+        voucher: Voucher,
         request: Request,
         to: Listener,
     ) -> None:
-        self.ticket = ticket
+        self.ticket = next_ticket()
         self.request = request
         self.id: bytes | None = None  # known once admitted
         self.tokens: list[int] = []  # final
@@ -102,6 +106,9 @@ class Session:
         self._clock = clock
         self._links = links
         self._listener = to
+        self._cell = cell
+        self._next_ticket = next_ticket
+        self._voucher = voucher
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
         self._repeats = 0
         self._uploaded_by = 0.0  # on the slowest uplink
@@ -114,9 +121,10 @@ class Session:
         links = self._links
         return links.primary is not None and links.asking_bytes > 0 and self._clock.time() < self._uploaded_by
 
-    def use(self, links: Links) -> None:
+    def use(self, links: Links, cell: int) -> None:
         """Carry on in another cell."""
         self._links = self.draft.links = links
+        self._cell = cell
         self._cancel_retry()
 
     def switched(self) -> None:
@@ -172,13 +180,15 @@ class Session:
         """Each repeat waits twice as long, since on a thin uplink it only queues behind the one before."""
         self._cancel_retry()
         self.draft.unsend()
-        now = self._clock.time()
+        now, vouch = self._clock.time(), self._vouch()
         if self.id is None:
-            data = encode_ask(self._quoter.ask(self.ticket, self.request, self._misses))
+            ask = self._quoter.ask(self.ticket, self.request, self._misses)
+            data = encode_ask(msgspec.structs.replace(ask, vouch=vouch))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             text_hash = hash_of(array("I", self.tokens)) if self.tokens else None
-            data = encode_resume(Resume(self.ticket, self.id, len(self.tokens), waited_ms, self.from_cell, text_hash))
+            place = self.id, len(self.tokens), waited_ms, self.from_cell, text_hash
+            data = encode_resume(Resume(self.ticket, *place, vouch=vouch))
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
@@ -193,6 +203,14 @@ class Session:
             if len(data) > ANNOUNCED_BYTES:
                 pacer.send(encode(Alive()))
             pacer.queue(data)
+
+    def _vouch(self) -> int:
+        if (primary := self._links.primary) is None or (status := primary.status) is None:
+            return 0
+        vouch, renew = self._voucher.sending(self._cell, status.epoch, status.doubt, bool(self.tokens))
+        if renew:
+            self.ticket = self._next_ticket()
+        return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self.from_cell = None  # whichever server says so, this cell has saved the session

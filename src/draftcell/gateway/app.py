@@ -222,7 +222,7 @@ class Gateway:
                 yield data
             call.outcome = OK
 
-        with client.ask(request, seat_within_s=SEAT_WITHIN_S) as call.reply:
+        with client.ask(request, new=body.draws_seed(), seat_within_s=SEAT_WITHIN_S) as call.reply:
             # The status is held back until here, so that a refusal is one that the caller's library retries.
             try:
                 await call.reply.admission()

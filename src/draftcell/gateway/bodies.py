@@ -95,6 +95,9 @@ class Body(Common, kw_only=True):
         """Whether the reply may be JSON or a call. A cell would cut those at a stop string, so it is sent none."""
         return self.response_format.schema is not None
 
+    def draws_seed(self) -> bool:
+        return self.seed in (None, ANY_SEED)
+
     def _stops(self) -> tuple[str, ...]:
         return tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
 
@@ -104,7 +107,7 @@ class Body(Common, kw_only=True):
 
     def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int, otherwise: str = "") -> Request:
         """`otherwise` is the grammar if the fields ask for none."""
-        seed = secrets.randbits(63) if self.seed is None or self.seed == ANY_SEED else self.seed % 2**64
+        seed = secrets.randbits(63) if self.draws_seed() else (self.seed or 0) % 2**64
         max_tokens = max_tokens if self.max_tokens is None else min(self.max_tokens, MAX_REPLY_TOKENS)
         top_k = 0 if self.top_k == -1 else self.top_k
         try:

@@ -26,6 +26,8 @@ class CellView(Struct):
     floor_tokens_s: float | None = None
     state: str = "not served"  # with no cause
     note: str = ""  # empty when all is as the fleet file says
+    missing: list[str] = []  # while it is in doubt
+    waiting_sessions: int = 0  # because of that
 
 
 class ServerView(Struct):
@@ -83,6 +85,9 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     view.goodput_tokens_s, view.floor_tokens_s = round(lead.goodput_tokens_s, 1), lead.floor_tokens_s
     if not lead.serving:
         view.note = f"waiting for {lead.waiting_for}"
+    elif lead.missing:
+        view.missing, view.waiting_sessions = lead.missing, lead.waiting_sessions
+        view.state = view.note = f"serving in doubt without {_some(lead.missing)}, {lead.waiting_sessions:,} waiting"
     elif len(lead.standbys) < wanted_standbys:
         view.state = view.note = f"serving with {len(lead.standbys)} of {wanted_standbys} standbys"
     elif view.primary != settings.home:

@@ -19,6 +19,7 @@ CAUSES = (
     *OUTAGES,
     *(
         "texts",
+        "doubt",
         "denials",
         "stalls",
         "records",
@@ -59,7 +60,9 @@ class CellStatus(Struct):
     sessions: int
     goodput_tokens_s: float
     floor_tokens_s: float | None = None  # the rate floor in force; only a primary fills this in
-    awaited: list[str] = []  # servers without which the cell cannot be served, or cannot change its record
+    awaited: list[str] = []  # servers without which the cell cannot be served, change its record or end its doubt
+    missing: list[str] = []  # the server that the cell went on without, while it is in doubt; only from a primary
+    waiting_sessions: int = 0  # because of that
 
 
 class ServerStatus(Struct):
@@ -95,3 +98,4 @@ class StoredSession(Struct):
 
     session: str  # in hex
     tokens: list[int]
+    whole: bool = True  # or else the cell is in doubt, and its missing server may have more

@@ -34,7 +34,7 @@ class Record(Struct, frozen=True, gc=False):
     primary: Member
     standbys: tuple[Member, ...]
     quorum: Count = 0  # not 0 in a recovery, whose members are disks that vouch for nothing
-    unmerged: tuple[str, ...] = ()  # disks that may hold more; only in a record that 0.3.0 stored
+    unmerged: tuple[str, ...] = ()  # disks that may hold more, so the cell is in doubt (`replication.doubt`)
     skips: bool = False  # acks may skip one standby, so whoever takes over must first merge another server's copy
     reserve: Member | None = None  # awaited while a standby is skipped
     dated: Dated = 0  # the date of the last founding or recovery, in microseconds, or more if a known term was higher
@@ -62,6 +62,10 @@ class Record(Struct, frozen=True, gc=False):
         """The servers whose copies it counts on. No ack rests on a reserve that is named without a process."""
         reserve = [self.reserve.name] if self.reserve and self.reserve.start != NO_PROCESS else []
         return list(dict.fromkeys([*self.names, *reserve, *self.unmerged]))
+
+    def went_on_without(self, other: "Record") -> bool:
+        """That primary was left out of this one's recovery, and has not heard of it. Its epoch may yet be higher."""
+        return other.primary.name in self.unmerged and other.term < self.term
 
     def newer_than(self, other: "Record | None") -> bool:
         return other is None or (self.epoch, self.version) > (other.epoch, other.version)
@@ -110,6 +114,19 @@ class Version(Struct, array_like=True, frozen=True, gc=False):
         So the copy with the later request agrees with all that was shown, even if it is the shorter.
         """
         return (self.rank, self.length, self.text_hash) > (other.rank, other.length, other.text_hash)
+
+
+class Wait(Struct, array_like=True, frozen=True, gc=False):
+    """The text that a waiting phone has named (`sessions.waits`)."""
+
+    session: bytes
+    owner: bytes
+    position: Count
+    text_hash: Hash | None
+    line: Line
+
+
+Waits = dict[Wait, Second]  # each with the second of its line in which it was last asked
 
 
 class Removal(Struct, array_like=True, frozen=True, gc=False):
@@ -176,6 +193,7 @@ class Compare(Step):
     most: Count  # sessions to list in the answer, roughly
     clock: Stamp
     lines: Lines
+    waits: Waits = {}
 
 
 class Holdings(Step):
@@ -186,6 +204,7 @@ class Holdings(Step):
     more: bool  # later stamps differ too
     progress: Progress = (0, 0)  # up to which this copy last held all that its primary did
     removed: Removal | None = None
+    waits: Waits = {}
 
 
 class Fill(Step):
@@ -210,6 +229,8 @@ class Write(Step):
     clock: Stamp
     pieces: list[Piece]
     lines: Lines | None = None  # those that have changed
+    waits: Waits = {}  # likewise
+    cleared: list[bytes] = []  # among the pieces' sessions, in a cell that is in doubt
 
 
 class Confirm(Step):
@@ -277,6 +298,7 @@ class Witness(Message):
     lines: Lines = {}
     former: tuple[str, ...] = ()  # the cell's candidates under its earlier fleet files
     added_with: tuple[str, ...] = ()  # the cell's candidates, if this process saw it added and they are still the same
+    waits: Waits = {}
 
 
 class Fetch(Message):
@@ -289,6 +311,8 @@ class Fetch(Message):
     position: Count = 0  # that the rider has reached
     asker: str = ""  # if another server passed it on
     detour: bool = False  # the last one went unanswered, so standbys should carry this one and its answer
+    text_hash: Hash | None = None  # the rider's
+    doubting: bool = False  # the asking cell is in doubt, so the rider may have to wait there
 
 
 class Fetched(Message):
@@ -300,6 +324,7 @@ class Fetched(Message):
     migration: int = 0
     host: str = ""  # the server that has the text cached, if it may go on checking it
     onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
+    doubted: bool = False  # it cannot tell what the rider was shown, so the rider must wait
 
 
 FromPrimary = Lead | Compare | Fill | Write | Handover

@@ -132,7 +132,13 @@ class Find(Message, tag=9):
     credential: Credential
 
 
-class Ask(Message, tag=1):
+class Vouching(Message, kw_only=True):
+    """A last field. By repeating `Status.doubt`, a phone says that it was never shown more than it names."""
+
+    vouch: Count = 0
+
+
+class Ask(Vouching, tag=1):
     ticket: Count  # chosen by the phone, and repeated in every answer
     request: Request
 
@@ -170,7 +176,7 @@ class Compose(Ask, tag=8):
     passages: Annotated[list[Passage], Meta(max_length=limits.MAX_PASSAGES)]
 
 
-class Resume(Message, tag=2):
+class Resume(Vouching, tag=2):
     ticket: Count
     session: SessionId
     position: Count
@@ -217,6 +223,7 @@ class Status(Message, tag=16):
     overhead_bytes: int = 0  # counted for each packet
     packed_ms: int = 0  # for this long after a timed draft, drafts may be packed
     relayed: bool = False  # the primary says this, through the standby at the other end of the link
+    doubt: int = 0  # names this term, while it serves only sessions that their phones vouch for
 
 
 class Admit(Message, tag=17):
@@ -296,8 +303,18 @@ def encode_draft(draft: Draft) -> bytes:
 
 
 def encode_resume(resume: Resume) -> bytes:
-    fields = msgspec.structs.astuple(resume)
-    return encode((Resume.__struct_config__.tag, *(fields[:-1] if resume.text_hash is None else fields)))
+    fields = _fields(resume)
+    return encode(fields[:-1] if fields[-1] is None else fields)
+
+
+def encode_status(status: Status) -> bytes:
+    return encode(_fields(status))
+
+
+def _fields(message: Vouching | Status) -> tuple[object, ...]:
+    """With the tag, and without the last field unless there is a doubt."""
+    fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
+    return fields if fields[-1] else fields[:-1]
 
 
 def encode_ask(ask: Ask) -> bytes:
@@ -305,7 +322,7 @@ def encode_ask(ask: Ask) -> bytes:
     fields = list(msgspec.structs.astuple(ask.request))
     while len(fields) > USUAL_REQUEST_FIELDS and not fields[-1]:
         fields.pop()
-    return encode((ask.__struct_config__.tag, ask.ticket, fields, *msgspec.structs.astuple(ask)[2:]))
+    return encode((ask.__struct_config__.tag, ask.ticket, fields, *_fields(ask)[3:]))
 
 
 def session_id(phone: str, request: Request, generation: int = 0) -> bytes:

@@ -6,7 +6,9 @@ Each of those that can expire a session waits for a write to be confirmed, so a 
 from functools import partial
 from typing import TYPE_CHECKING
 
-from draftcell.protocol.peer import Lines
+from msgspec.structs import replace
+
+from draftcell.protocol.peer import Lines, Waits
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.sessions import lines
@@ -43,8 +45,9 @@ class Ageing:
         self._second_seq = primary.seq + 1
         self.close_others()
 
-    def meet(self, theirs: Lines) -> None:
-        """Take another copy's clocks and marks."""
+    def meet(self, theirs: Lines, waits: Waits) -> None:
+        """Take another copy's clocks, marks and waits."""
+        self._table.meet_waits(waits)
         if theirs.get(self._table.line, lines.UNKNOWN)[1] == lines.CLOSED:
             self._restamp()
         self._take(theirs)
@@ -65,7 +68,9 @@ class Ageing:
         """A write's marks apply before its pieces, so a session that was touched in time is written first."""
         if rising := any(mark > self._table.marks.get(line, 0) for line, (_, mark) in news.items()):
             self._primary.occupant.flush()
-        self._table.meet(news)
+        self._context.copy.meet(news, {})
+        if rising and self._table.waits:  # another copy may spare a session that it has listed under its old stamp
+            self._primary.restart_catch_ups()
         if rising and self._primary.occupant.open:
             self._primary.write([])
 
@@ -75,6 +80,7 @@ class Ageing:
         self._context.log("met a copy from a history that had closed this line, so every session's age starts again")
         primary.occupant.flush()
         primary.begin_line()
+        table.meet_waits({replace(wait, line=table.line): 0 for wait in table.waits})
         for sessions in table.walk():
             moving = [session for session in sessions if session.touched != table.clock]
             primary.write([table.touch(session) for session in moving])

@@ -46,7 +46,7 @@ def holdings(table: Table, whole: bool, compare: Compare) -> Holdings:
     differing = sorted((stamp for stamp in unequal if place(stamp) >= compare.first), key=place)
     stamps, sessions = page(table, differing, compare.most)
     step = compare.cell, compare.epoch, compare.sync
-    return Holdings(*step, whole, table.lines, stamps, sessions, stamps != differing)
+    return Holdings(*step, whole, table.lines, stamps, sessions, stamps != differing, waits=table.waits)
 
 
 def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
@@ -90,7 +90,7 @@ class CatchUp:
         self._compared_clock, self._adopted = table.clock, []
         self._live = {session.id: session.touched for session in table.touched_since(table.clock - LIVE_S)}
         sums = {stamp: total for stamp, total in table.sums().items() if lines.place(stamp, table.clock) >= self._first}
-        return Compare(*self._step, seq, sums, self._first, PAGE_SESSIONS, table.clock, table.lines)
+        return Compare(*self._step, seq, sums, self._first, PAGE_SESSIONS, table.clock, table.lines, table.waits)
 
     def adopted(self, pieces: list[Piece]) -> None:
         """Another copy's pieces can move a session to any past stamp, even to one on which both sums agreed."""

@@ -3,14 +3,18 @@
 No server can tell an old disk from a current one. So each is merged, which also makes it refuse earlier epochs. Then
 each of those processes must answer once more, since a disk could have been restored while the others were merged. At
 the moment of that roll call the primary had every token that is left, and no other could acknowledge one.
+
+An epoch's first census may leave out one silent server. That one can acknowledge nothing alone, but may have tokens
+that no other has (`doubt`).
 """
 
+from collections.abc import Callable
 from math import inf
 
 from draftcell.protocol.peer import Member, PreVote
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 
 
 class Census:
@@ -19,6 +23,7 @@ class Census:
     def __init__(self, context: Context, claim: Claim) -> None:
         self.without = claim.without  # left out of the first census, since this epoch is past any of theirs
         self.taken_at = -inf  # when the last roll call that everyone answered began
+        self.left_out: tuple[str, ...] = ()  # of that roll call
         self._context = context
         self._named = claim.record.holders
         self._former = claim.former  # as the others remembered them, for the first census
@@ -35,25 +40,30 @@ class Census:
 
     @property
     def awaited(self) -> list[str]:
-        return self.to_merge or [name for name in self._roll() if name not in self._present]
+        absent = [name for name in self._roll() if name not in self._present]
+        return absent if self._called_at is not None else self.to_merge or absent
 
-    def overdue(self, since: float) -> list[str]:
-        """Those who are awaited, if the need arose before that moment."""
-        return self.awaited if self._after is not None and self._after < since else []
+    def want(self, after: float | None, now: float, silent: Callable[[str], bool] | None = None) -> None:
+        """Work towards a roll call that begins after that moment. None means that none is needed.
 
-    def want(self, after: float | None, now: float) -> None:
-        """Work towards a roll call that begins after that moment. None means that none is needed."""
+        If `silent` is given, it may leave out one server: one that is so, or one that ignores the roll call.
+        """
         self._after = None if after is None or self.taken_at > after else after
-        if self._after is None or self.to_merge or now <= self._after:
+        unmerged = self.to_merge
+        ready = not unmerged or (len(unmerged) == 1 and silent is not None and silent(unmerged[0]))
+        if self._after is None or not ready or now <= self._after:
             self._called_at = None
             return
         if self._called_at is None or self._called_at <= self._after:
             self._poll, self._called_at, self._repeat_at, self._present = self._poll - 1, now, now, set()
-        if not self.awaited:
+        awaited = self.awaited
+        ignored = now > self._called_at + ABSENT_S + self._context.longest_round_trip_s(awaited)
+        if not awaited or (len(awaited) == 1 and silent is not None and self._present and (unmerged or ignored)):
+            self.left_out = tuple(awaited)
             self.taken_at, self._after, self.without, self._former = self._called_at, None, frozenset(), ()
         elif now >= self._repeat_at:
             self._repeat_at = now + HEARTBEAT_S
-            for name in self.awaited:
+            for name in filter(self._merged.__contains__, awaited):
                 self._context.send(name, PreVote(self._context.cell, self._poll))
 
     def merged(self, member: Member) -> None:

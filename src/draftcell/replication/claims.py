@@ -6,6 +6,8 @@ There are three ways in, and each ends in a compare-and-swap:
 - a recovery, by any other, once every server that may hold the cell has answered. It must then merge them all;
 - a founding, when there is no record and no server of the fleet remembers one.
 
+The last two may go on without one silent server. The record then names it, and the cell is in `doubt`.
+
 Waiting times only choose among servers that may all safely claim.
 """
 
@@ -13,11 +15,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Record, Witness
-from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Record, Waits, Witness
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import behind_s
 
-EPOCH_LEAP = 1000  # past any epoch that servers which are given up may have reached among themselves
+EPOCH_LEAP = 1000  # past any epoch that servers which are left out may have reached
 WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
 
 
@@ -31,6 +33,7 @@ class Claim:
     former: tuple[str, ...] = ()  # candidates under earlier fleet files
     era: str = ""  # of the store, in which it was made
     lines: tuple[Lines, ...] = ()  # of each server that answered
+    waits: tuple[Waits, ...] = ()  # likewise
 
 
 @dataclass(frozen=True)
@@ -46,10 +49,11 @@ class Poll:
     request: Handover | None = None  # the primary's, that this server take the cell
     gone: frozenset[str] | None = None  # if an operator has asked for a recovery: the servers to go on without
     sure: bool = True  # the store has lost no swap, as far as `stored`
-    all_heard_s: float = 0.0  # for which `awaited` has been empty
+    all_heard_s: float = 0.0  # for which it has not been `short`
     emptied: bool = False  # this process dropped its copy, and has not caught up since
     outsiders: tuple[str, ...] = ()  # servers that are no candidates, and that a founding has yet to hear
     date_s: float = 0.0  # by this server's clock, which may be wrong
+    ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
 
     @property
     def record(self) -> Record | None:
@@ -79,11 +83,19 @@ class Poll:
     @property
     def founders(self) -> list[str]:
         """The members of a new cell, its primary first."""
-        return [name for name in self.candidates if name not in (self.gone or ())][: self.standbys + 1]
+        names = [name for name in self.candidates if name not in (self.gone or ())]
+        return [name for name in names if [name] != self.silent(names)][: self.standbys + 1]
 
     @property
     def awaited(self) -> list[str]:
         return [name for name in self.unheard if name not in (self.gone or ())]
+
+    @property
+    def short(self) -> bool:
+        """Of the answers that a recovery or a founding needs. The last server is given a moment, to save a doubt."""
+        home_silent = self.candidates[0] in self.awaited
+        patience_s = ANSWER_S if self.record is not None else GIVE_UP_S * (1 + home_silent)
+        return len(self.awaited) > (len(self.answers) > 1 and self.ignored_s >= patience_s)
 
     @property
     def listed(self) -> bool:
@@ -116,7 +128,8 @@ def decide(poll: Poll) -> Claim | str:
         return "the cell record is missing; run `draftcell recover`"
     # A primary that stood aside for its disk would take the cell back before any restarted server could recover it.
     aside = poll.me == record.primary and poll.answers[poll.me].condition.stalled
-    if poll.listed and not aside and not set(poll.silent(record.holders)) & (poll.gone or set()):
+    counted_on = poll.unheard if record.unmerged else poll.silent(record.holders)
+    if poll.listed and not aside and not set(counted_on) & (poll.gone or set()):
         return _take_over(poll, record)
     return _recover(poll, record)
 
@@ -129,10 +142,11 @@ def _found(poll: Poll) -> Claim | str:
     founders = poll.founders
     if poll.me.name not in founders[:1]:
         return f"its home server, {poll.candidates[0]}, has yet to found the cell"
-    if poll.awaited or len(founders) < 2:
+    if poll.short or len(founders) < 2:
         return f"a new cell needs {', '.join(poll.awaited or poll.unheard)} to answer"
     standbys = tuple(member for name in founders[1:] for member in poll.answers if member.name == name)
-    return _claim(poll, Record(0, 0, poll.me, standbys, dated=poll.dated), "the cell is new", ())
+    record = Record(0, 0, poll.me, standbys, dated=poll.dated)
+    return _claim(poll, record, "the cell is new", (), tuple(poll.awaited))
 
 
 def _take_over(poll: Poll, record: Record) -> Claim | str:
@@ -189,7 +203,7 @@ def _outranked(poll: Poll, record: Record) -> str:
 def _recover(poll: Poll, record: Record) -> Claim | str:
     if poll.request is None and (led := [member for member, witness in poll.answers.items() if not witness.lost]):
         return "" if poll.me in led else f"{led[0].name} still leads, or hears a primary"
-    if poll.awaited:
+    if poll.short:
         restarted = poll.me not in record.members or record.quorum or poll.emptied
         why = "a restarted disk may be old" if restarted else "the record store may have been restored"
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
@@ -218,16 +232,18 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     disks = tuple(Member(name, NO_PROCESS) for name in others)
     recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1, dated=poll.dated)
     reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
-    return _claim(poll, recovery, reason, tuple(poll.silent(others)))
+    return _claim(poll, recovery, reason, tuple(poll.silent(others)), tuple(poll.awaited))
 
 
-def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...]) -> Claim:
+def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()) -> Claim:
     """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
     names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
     without = frozenset(poll.unheard) & (poll.gone or set())
-    last = record.epoch + EPOCH_LEAP * bool(without)
+    last = record.epoch + EPOCH_LEAP * bool(without or missing)
     epoch = last + 1 + (names.index(poll.me.name) - last) % len(names)
     reason += f", without {', '.join(sorted(without))}" if without else ""
-    claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me)
+    unmerged = missing or record.unmerged
+    claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me, unmerged=unmerged)
     lines = tuple(witness.lines for witness in poll.answers.values())
-    return Claim(claimed, reason, absent, poll.request, without, poll.former, lines=lines)
+    waits = tuple(witness.waits for witness in poll.answers.values())
+    return Claim(claimed, reason, absent, poll.request, without, poll.former, lines=lines, waits=waits)

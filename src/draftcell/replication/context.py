@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.ports import Clock, Records
-from draftcell.protocol.peer import Condition, Member, PeerMessage
+from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.silence import Silence
 from draftcell.replication.stored_record import StoredRecord
@@ -35,6 +35,7 @@ class Context:
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
+    rival: Record | None = None  # the last that deposed this process. Only one server may know it.
     stored: StoredRecord = field(init=False)
     _gone: tuple[frozenset[str], float] = frozenset(), -inf
 

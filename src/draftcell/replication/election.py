@@ -32,6 +32,7 @@ class Election:
         self._short_at = self._began_at  # when a recovery last lacked a server's answer, or the operator's word
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._unanswered_at: dict[str, float] = {}  # when each server was first asked since its last answer
+        self._met_at: dict[Member, float] = {}  # when each process first answered
         self._log_at: dict[str, float] = {}  # by reason
         self._enquiry = Enquiry(context)
         self._current = False  # `stored` is from the latest read
@@ -59,6 +60,7 @@ class Election:
         self._poll_at = min(self._poll_at, when)
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
+        self._met_at.setdefault(sender, self._context.clock.time())
         if witness.poll >= int(self._began_at * 1000) and not self._enquiry.settles(sender.name, witness):
             self._unanswered_at.pop(sender.name, None)
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
@@ -92,6 +94,7 @@ class Election:
         if waited_s > LATE_S or not poll.listed:
             names += poll.holders
         self._enquiry.ask(poll.outsiders, now)
+        self._unanswered_at = dict.fromkeys(poll.outsiders, now) | self._unanswered_at
         for name in dict.fromkeys(names):
             if name != context.me.name:
                 self._unanswered_at.setdefault(name, now)
@@ -121,14 +124,17 @@ class Election:
             emptied=context.copy.discarded and not context.copy.whole,
             date_s=context.clock.date(),
         )
-        founding = poll.record is None and context.me.name in poll.founders[:1] and not poll.awaited
-        return replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
+        founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
+        poll = replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
+        asked_at = (self._unanswered_at.get(name, now) for name in poll.awaited)
+        since = max([self._began_at, *self._met_at.values(), *asked_at])
+        return replace(poll, ignored_s=now - since - context.longest_round_trip_s(poll.awaited))
 
     def _decide(self, now: float) -> None:
         if self._busy or not self._current or now < self._began_at:
             return
         poll, stored = self._poll(now), self._context.stored
-        if poll.awaited:
+        if poll.short:
             self._short_at = now
         if poll.stored is None and poll.gone is None:  # so the best placed still goes first once the operator asks
             self._short_at = now

@@ -94,7 +94,7 @@ class InSyncSet:
             reserve = self._reserve_in_step([member for member in fit if member not in kept], record.reserve)
             # A reserve is dropped first, so that it can still stand in if that swap fails.
             skips = skips or reserve is not None or record.reserve is not None
-        return replace(record, standbys=standbys, quorum=0, unmerged=(), skips=skips, reserve=reserve)
+        return replace(record, standbys=standbys, quorum=0, skips=skips, reserve=reserve)
 
     def _judge(self, now: float) -> None:
         """Lateness is judged against another follower, so a primary that is cut off or was paused evicts nobody."""

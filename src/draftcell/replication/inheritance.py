@@ -64,10 +64,8 @@ class Inheritance:
         if not self.complete and (census_at >= self.began_at or (self._vouched and read_back)):
             copy = self._context.copy
             self.complete, copy.whole, self.written = True, True, copy.written
-            if census_at >= self.began_at:
-                self._context.log("merged the copy of every server that may hold the cell")
-                if self._expire_if_removed() or not (self._new_line or self._vouched):
-                    self._begin_line()
+            if census_at >= self.began_at and (self._expire_if_removed() or not (self._new_line or self._vouched)):
+                self._begin_line()
         return self.complete
 
     def _expire_if_removed(self) -> bool:

@@ -8,7 +8,7 @@ the session's rank and stamp and the hash of the text before it, so one that fol
 import msgspec
 from msgspec import Struct
 
-from draftcell.protocol.peer import Lines, Piece, Progress, Record, Removal
+from draftcell.protocol.peer import Lines, Piece, Progress, Record, Removal, Waits
 
 
 class Standing(Struct, omit_defaults=True, gc=False):
@@ -22,6 +22,7 @@ class Standing(Struct, omit_defaults=True, gc=False):
     lines: Lines = {}  # those that have changed; all of them at a compaction
     gone: list[bytes] = []  # sessions whose earlier pieces no longer count, as they were archived or erased
     rewriting: bool | None = None  # at a compaction: whether older logs are still needed
+    waits: Waits = {}  # as for `lines`
 
 
 _standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(Piece | str)

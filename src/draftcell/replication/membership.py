@@ -55,6 +55,11 @@ class Membership:
         stored = self._stored
         return self._damaged_at if stored.sure else max(stored.doubted_at, self._damaged_at or stored.doubted_at)
 
+    @property
+    def answered(self) -> bool:
+        """The store has been read since the claim."""
+        return self._found_at > -inf
+
     def unchallenged_since(self, moment: float) -> bool:
         """Whether a read that began after that moment found no successor. One is made if none has begun."""
         if self._asked_at <= moment:

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece, Rank
@@ -14,6 +16,7 @@ from draftcell.replication.catch_up import Adopted
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim, lacking
 from draftcell.replication.context import Context
+from draftcell.replication.doubt import Doubt
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
@@ -63,6 +66,7 @@ class Primary:
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self.ageing = Ageing(context, self)
+        self.doubt = Doubt(context, self, record)
         self.released = 0  # the last write that was
         self._context = context
         self._streams = Streams(context, self)
@@ -83,8 +87,10 @@ class Primary:
         copy.record = record
         copy.on_synced = self.release
         self.occupant = serve(self)
+        for waits in claim.waits:
+            self.table.meet_waits(waits)
         for theirs in claim.lines:  # or two stale copies could meet, and count as fresh, before a third expires both
-            self.ageing.meet(theirs)
+            self.ageing.meet(theirs, {})
 
     def close(self) -> None:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
@@ -112,7 +118,10 @@ class Primary:
         context = self._context
         line = lines.draw(context.me.start, context.cell, self.epoch, self.table.clock)
         self.table.follow(lines.stamp_of(line, 0))
-        self._streams.restart_catch_ups(context.clock.time())
+        self.restart_catch_ups()
+
+    def restart_catch_ups(self) -> None:
+        self._streams.restart_catch_ups(self._context.clock.time())
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
@@ -172,31 +181,56 @@ class Primary:
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now
-        self.census.want(self._census_after(now), now)
+        self._count(now)
         self.in_sync.muster(now, self.membership.binding, [*self.census.to_merge, *self._inheritance.awaited])
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
         self.round_trip_s = self._context.longest_round_trip_s(awaited)
         self._streams.tick(now, self.membership.record, self._deaf(now))
         self.filled()
 
-    def _census_after(self, now: float) -> float | None:
-        """The moment after which a census is needed, if nothing cheaper has done in time."""
-        if not self._inheritance.complete:
-            return self._inheritance.began_at if self._inheritance.needs_census(now) else None
+    def _count(self, now: float) -> None:
+        """Work on a census, if nothing cheaper has done in time."""
+        inheritance = self._inheritance
+        if inheritance.complete:
+            moments = self._blocked_at(now - LATE_S - self.round_trip_s), self.doubt.returned_at
+            self.census.want(max((moment for moment in moments if moment is not None), default=None), now)
+            self.doubt.tick(now)
+        else:
+            after = inheritance.began_at if inheritance.needs_census(now) else None
+            self.census.want(after, now, self._silent if self.membership.answered else None)
+
+    def _silent(self, name: str) -> bool:
+        """One that the claim went without has had its time."""
+        if (follower := self.in_sync.followers.get(name)) is None:
+            return False
+        quiet_s = self._context.clock.time() - follower.heard_at - self._context.longest_round_trip_s([name])
+        return quiet_s > ABSENT_S or (follower.member is None and name in self.doubt.missing)
+
+    def _blocked_at(self, before: float) -> float | None:
+        """When it came to need a census to change its record or to count a restarted server, if that was so early."""
         moments = [self._unaccounted_at(), self._unadmitted_at]
-        latest = max((moment for moment in moments if moment is not None), default=None)
-        return latest if latest is not None and now - latest > LATE_S + self.round_trip_s else None
+        latest = max((moment for moment in moments if moment is not None), default=inf)
+        return latest if latest < before else None
+
+    def blocked_by(self, since: float) -> list[str]:
+        """Those whom that census lacks, if it has been needed since then."""
+        return self.census.awaited if self._inheritance.complete and self._blocked_at(since) is not None else []
 
     def witnessed(self, sender: Member, witness: peer.Witness) -> None:
         if not self._outdone(sender, witness.known):
             now = self._context.clock.time()
             self.census.answered(sender, witness.poll)
-            self.census.want(self._census_after(now), now)
+            if self._inheritance.complete:
+                self.doubt.witnessed(sender.name, witness, now)
+            self._count(now)
             self.filled()
 
     def _outdone(self, sender: Member, known: peer.Record | None) -> bool:
-        if known is None or known.epoch < self.epoch or known.primary == self._context.me:
+        if known is None or known.primary == self._context.me:
             return False
+        if known.epoch < self.epoch and not known.went_on_without(self.membership.record):
+            return False
+        self._context.rival = known
         self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
         return True
 
@@ -208,6 +242,11 @@ class Primary:
             self._deposed("its disk stalled before it could serve")
         elif unlisted and self.membership.trouble:
             self._deposed("it lost the record store before it could serve")
+        elif self.held_s(now) > ABSENT_S and not self.membership.trouble:
+            absent = self.blocked_by(now - ABSENT_S)
+            backed = any(each.confirming and not self._silent(name) for name, each in self.in_sync.followers.items())
+            if len(absent) == 1 and self._silent(absent[0]) and backed:
+                self._deposed(f"only a recovery can go on without {absent[0]}")
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)
@@ -261,6 +300,10 @@ class Primary:
 
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""
+        if not self._inheritance.complete and self.census.taken_at >= self._inheritance.began_at:
+            missing = self.doubt.missing = self.census.left_out
+            but = f" but {missing[0]}, so sessions that no phone vouches for must wait" if missing else ""
+            self._context.log(f"merged the copy of every server that may hold the cell{but}")
         complete = self._inheritance.review(self.membership.read_back, self.census.taken_at)
         if complete and self._streams.promote(self._context.clock.time()):
             self.write([])
@@ -269,6 +312,8 @@ class Primary:
         membership, followers, held = self.membership, self.in_sync.followers, self._held
         if membership.retired and quorum.confirmed(followers, membership.possible, [], late=()) >= self._relisted_seq:
             membership.retired = []
+        if self.doubt.missing and not all(record.unmerged for record in membership.binding):
+            return  # a successor would not know of the doubt
         confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self.released, self.fresh_at, _, release = held.popleft()
@@ -286,6 +331,7 @@ class Primary:
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
+        wanted = wanted and replace(wanted, unmerged=self.doubt.missing)
         membership.steer(now, wanted if may_swap else None, again=doubted)
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]
         skipped = late if membership.trouble and self.held_s(now) < HEARTBEAT_S else self._skipped if late else []

@@ -47,9 +47,9 @@ class Replica:
 
     @property
     def awaited(self) -> list[str]:
-        """The servers without whose answers the cell cannot be served, or cannot change its record."""
+        """The servers without whose answers the cell cannot be served, change its record or end its doubt."""
         if isinstance(self.role, Primary):
-            return self.role.census.awaited
+            return self.role.census.awaited or list(self.role.doubt.missing)
         return self.election.awaited if self.election else []
 
     def recover(self, without: frozenset[str], records_failure: str) -> None:
@@ -144,8 +144,9 @@ class Replica:
         context = self.context
         lost = isinstance(self.role, Standby) and self.role.lost
         copy = context.copy
-        holdings = (copy.table.clock, copy.table.lines, context.former(), context.added_with())
-        return Witness(context.cell, poll, self.record, lost, copy.whole, context.condition(), *holdings)
+        holdings = (copy.table.clock, copy.table.lines, context.former(), context.added_with(), copy.table.waits)
+        known = newest_of(self.record, context.rival)
+        return Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings)
 
     def _won(self, claim: Claim) -> None:
         known = self.context.copy.record

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.peer import Head, Lines, Piece, Progress, Record, Removal, Version, Witness, encode
+from draftcell.protocol.peer import Head, Lines, Piece, Progress, Record, Removal, Version, Waits, Witness, encode
 from draftcell.replication.log_format import Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
-from draftcell.sessions import lines, texts
+from draftcell.sessions import lines, texts, waits
 from draftcell.sessions.erasures import Erasures, owners
 from draftcell.sessions.session import TOKEN_BYTES, Session, version_of
 from draftcell.sessions.table import Table
@@ -67,7 +67,7 @@ class SessionLog:
         self._standing, self._purged_marks = self._standing_now(), self.table.marks
         if not intact:  # it is an old disk, and the next log leaves the damage behind
             self.whole, self._purge = False, True
-        if erasures and stored.entries:  # the last process may have ended before it had purged them all
+        if erasures and (stored.entries or self.table):  # the last process may have ended before it had purged them all
             self.erase(owners(erasures.packed()))
         elif not intact:
             self.save([])
@@ -98,6 +98,13 @@ class SessionLog:
             self._begin_write()
             self._disk.append(self._cell, written, self._finish_write)
         return self.written
+
+    def meet(self, theirs: Lines, their_waits: Waits) -> None:
+        """Take another copy's clocks and marks. A log's marks apply before its pieces, so what they spare is first."""
+        self.table.meet_waits(their_waits)
+        if spared := self.table.spare(theirs):
+            self.save(spared)
+        self.table.meet(theirs)
 
     def erase(self, names: Collection[bytes]) -> list[Session]:
         """An erasure of these owners has become known. Returns the sessions that go."""
@@ -130,7 +137,9 @@ class SessionLog:
             head, used = texts.split(session.head)
             pieces.append(replace(session.piece(0), head=head))
             blocks |= used
-        standing = Standing(self.record, False, table.clock, self.progress, self.removed, table.lines)
+        standing = Standing(
+            self.record, False, table.clock, self.progress, self.removed, table.lines, waits=table.waits
+        )
         return [encode(entry) for entry in (standing, *blocks.values(), *pieces)]
 
     def stall(self) -> None:
@@ -182,13 +191,14 @@ class SessionLog:
     def _take_standing(self, entry: Standing) -> None:
         self.record, self.whole, self.removed, self.table.clock = entry.record, entry.whole, entry.removed, entry.clock
         self.in_step_epoch, self.in_step_seq = entry.progress
+        self.table.meet_waits(entry.waits)
         if entry.lines:
             self.table.meet(entry.lines)
         if entry.rewriting is not None:
             self._purge = entry.rewriting
 
-    def _standing_now(self) -> tuple[Record | None, bool, int, int, Lines]:
-        return self.record, self.whole, self.table.clock, self.in_step_epoch, self.table.lines
+    def _standing_now(self) -> tuple[Record | None, bool, int, int, Waits, Lines]:
+        return self.record, self.whole, self.table.clock, self.in_step_epoch, self.table.waits, self.table.lines
 
     def _encode(
         self, pieces: list[Piece], gone: list[bytes] | None = None, rewriting: bool | None = None
@@ -203,7 +213,8 @@ class SessionLog:
         ]
         before, now, known = self._standing, self._standing_now(), self.table.lines
         news = known if gone is not None else {} if known is before[-1] else lines.news(before[-1], known)
-        standing = encode(Standing(*now[:3], self.progress, self.removed, news, gone or [], rewriting))
+        asked = waits.news(before[-2] if gone is None else {}, now[-2])
+        standing = encode(Standing(*now[:3], self.progress, self.removed, news, gone or [], rewriting, asked))
         written = [standing, *map(encode, new_texts.values()), *kept, *[standing] * (gone is not None or now != before)]
         self._standing = now
         self._log_bytes += sum(map(len, written))

@@ -54,7 +54,10 @@ class Standby:
 
     def receive(self, sender: Member, message: Step) -> None:
         copy = self._copy
-        if isinstance(message, peer.Lead) and (copy.record is None or message.epoch > copy.record.epoch):
+        if isinstance(message, peer.Lead) and (
+            copy.record is None
+            or (message.epoch > copy.record.epoch and not copy.record.went_on_without(message.record))
+        ):
             copy.record = message.record
         if not self.follows(sender, message.epoch):
             self._decline(sender, message)
@@ -95,7 +98,7 @@ class Standby:
             return
         self._seq, self.in_step = None, False
         if isinstance(message, peer.Compare):
-            table.meet(message.lines)
+            self._copy.meet(message.lines, message.waits)
             table.follow(message.clock)
             context.send(sender.name, self._holdings(message))
         elif isinstance(message, peer.Fill) and not message.pieces:
@@ -124,7 +127,7 @@ class Standby:
             return False
         table = self._copy.table
         self._seq = message.seq
-        table.meet(message.lines)
+        self._copy.meet(message.lines, message.waits)
         if table.marks.get(lines.line_of(message.clock)) == lines.CLOSED:
             # The answer makes the primary begin another line and call again, so nothing more of this attempt is taken.
             self._following, self._seq, self.in_step = (message.epoch, message.sync + 1), None, False
@@ -138,8 +141,8 @@ class Standby:
             return False
         self._seq = write.seq
         table = self._copy.table
-        if write.lines:
-            table.meet(write.lines)
+        if write.lines or write.waits:
+            self._copy.meet(write.lines or {}, write.waits)
         table.follow(write.clock)
         merged = [piece for piece in write.pieces if table.merge(piece)]
         if write.in_step:
@@ -148,6 +151,7 @@ class Standby:
                 return False
             self.in_step, self._needed = True, False
             self._copy.in_step(write.epoch, write.seq)
+            table.cleared |= dict.fromkeys(write.cleared, write.clock)
         standing = self._context.condition(), self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
         self._reply(sender, merged, confirm)

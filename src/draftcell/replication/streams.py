@@ -16,7 +16,7 @@ from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S
-from draftcell.sessions import lines
+from draftcell.sessions import lines, waits
 
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
@@ -32,7 +32,7 @@ class Streams:
         self._in_sync = primary.in_sync
         self._primary = primary
         self._table = primary.table
-        self._told_lines = primary.table.lines
+        self._told_lines, self._told_waits = primary.table.lines, primary.table.waits
         self._syncs = 0
         self._complete = False  # the primary has inherited everything
 
@@ -43,12 +43,15 @@ class Streams:
             context.copy.in_step_seq = self.seq
         told, self._told_lines = self._told_lines, table.lines
         news = None if table.lines is told else lines.news(told, table.lines)
+        asked, self._told_waits = waits.news(self._told_waits, table.waits), table.waits
+        cleared = self._primary.doubt.marks(pieces)
         for follower in self._in_sync.followers.values():
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
                 step = (context.cell, self._primary.epoch, follower.sync, self.seq, now)
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock)
-                context.send(follower.name, peer.Write(*step, *standing, pieces if follower.fed else [], news))
+                sent = pieces if follower.fed else []
+                context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared))
 
     def tick(self, now: float, record: Record, deaf: bool) -> None:
         context, to_merge = self._context, self._in_sync.to_merge
@@ -96,8 +99,8 @@ class Streams:
             if isinstance(message, peer.Confirm):
                 self._confirmed(follower, catch_up, message, now)
             elif isinstance(message, peer.Holdings):
-                self._primary.ageing.meet(message.lines)
-                if follower.catch_up is catch_up:  # or else a new line has begun
+                self._primary.ageing.meet(message.lines, message.waits)
+                if follower.catch_up is catch_up:  # or else it must start again
                     catch_up.compared(message, self._table)
                     self._go_on(follower, sender, catch_up, now)
             elif self._take(catch_up, message, now, self._context.round_trip_s(sender.name)):

@@ -20,7 +20,7 @@ from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
 from draftcell.net.gate import Gate
 from draftcell.net.security import Security
-from draftcell.protocol.admin import Erasure, StoredSession
+from draftcell.protocol.admin import Erasure
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server import purges
 from draftcell.server.admin_access import READERS, Access
@@ -109,7 +109,7 @@ class Admin:
         await response.prepare(request)
         for sessions in cell.context.copy.table.walk():
             for first in range(0, max(len(sessions), 1), SESSIONS_A_STEP):
-                step = [StoredSession(s.id.hex(), s.tokens.tolist()) for s in sessions[first : first + SESSIONS_A_STEP]]
+                step = list(map(cell.stored, sessions[first : first + SESSIONS_A_STEP]))
                 await response.write(_encoder.encode_lines(step))
                 await asyncio.sleep(0)
         return response

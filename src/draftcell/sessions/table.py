@@ -13,9 +13,9 @@ from weakref import WeakValueDictionary
 
 from draftcell.ports import ArchiveReader
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Head, Lines, Piece, Version
+from draftcell.protocol.peer import Head, Lines, Piece, Version, Waits
 from draftcell.protocol.phone import Finish
-from draftcell.sessions import lines
+from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
 from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.running_hash import hash_of
@@ -40,6 +40,8 @@ class Table:
         self.clock = lines.stamp_of(lines.NO_LINE, 0)  # the present second, in the line of its last primary
         self.lines: Lines = {}  # replaced, and never changed in place
         self.marks: lines.Marks = {}  # likewise
+        self.waits: Waits = {}  # likewise
+        self.cleared: dict[bytes, int] = {}  # by session: a stamp. It is never saved (`replication.doubt`).
         self.erasures = Erasures() if erasures is None else erasures  # the server's
         self.dropped_rows: set[bytes] = set()  # that the disk may still show
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
@@ -115,7 +117,7 @@ class Table:
             return True
         if session is None:
             if not piece.start:
-                self.sessions[piece.session] = _whole(piece, head)
+                self.sessions[piece.session] = session_of(piece, head)
             return not piece.start
         if joined := session.take(piece):
             session.touched = lines.later(session.touched, piece.touched, self.clock)
@@ -130,6 +132,23 @@ class Table:
             self.clock = clock
             self.meet(lines.reaching([clock]))
 
+    def meet_waits(self, theirs: Waits) -> None:
+        if news := waits.living(waits.news(self.waits, theirs), self.marks):
+            self.waits = self.waits | news
+
+    def spare(self, theirs: Lines) -> list[Piece]:
+        """A session that those marks would expire takes the stamp of a wait that it matches. Returns what to write."""
+        marks, pieces = lines.marks_of(lines.news(self.lines, theirs)), []
+        for wait, second in waits.living(self.waits, marks).items() if marks.items() - self.marks.items() else ():
+            session = self.get(wait.session)
+            if session is None or not lines.expired(session.touched, marks):
+                continue
+            if owner(session.head.phone) == wait.owner and session.begins_with(wait.position, wait.text_hash):
+                self.hold(session.id)
+                session.touched = lines.stamp_of(wait.line, second)
+                pieces.append(session.piece(len(session.tokens)))
+        return pieces
+
     def meet(self, theirs: Lines) -> None:
         """Take the larger of each clock and mark, and drop what has expired."""
         if news := lines.news(self.lines, theirs):
@@ -138,6 +157,8 @@ class Table:
         if risen := lines.marks_of(news).items() - self.marks.items():
             marks = self.marks = self.marks | dict(risen)
             self.archive.expire(marks)
+            self.waits = waits.living(self.waits, marks)
+            self.cleared = {name: stamp for name, stamp in self.cleared.items() if not lines.expired(stamp, marks)}
             self._drop([each for each in self._referred_to() if lines.expired(each.touched, marks)])
 
     def erased(self, phone: str, copy: Session | Piece) -> bool:
@@ -156,6 +177,7 @@ class Table:
     def clear(self) -> None:
         self.sessions.clear()
         self._lent.clear()
+        self.cleared.clear()
         self.archive.clear()
 
     def sums(self) -> Sums:
@@ -240,7 +262,7 @@ class Table:
             session = self.sessions.get(piece.session) or self._lent.get(piece.session)
             gone = lines.expired(piece.touched, self.marks) or piece.session in self.dropped_rows
             if session is None and piece.head is not None and not gone:
-                session = self._lent[piece.session] = _whole(piece, piece.head)
+                session = self._lent[piece.session] = session_of(piece, piece.head)
                 session.archived = session.version
             if session is not None:
                 yield session
@@ -258,6 +280,6 @@ class Table:
                 self.dropped_rows.add(session.id)
 
 
-def _whole(piece: Piece, head: Head) -> Session:
+def session_of(piece: Piece, head: Head) -> Session:
     tokens = array(TOKEN_TYPE, piece.tokens)
     return Session(piece.session, head, tokens, piece.finish, piece.touched, piece.rank, piece.named, piece.origin)

@@ -7,13 +7,22 @@ from draftcell.engine.seating.capacity import Capacity
 RETRY_S = 1.0
 RETRY_RESUME_S = 0.25
 LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
+IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
 
 Refusal = tuple[float, str]  # when to retry, and why
 
 
 def full(phone: str, now: float) -> Refusal:
+    return _retry_s(phone, now), "the cell is full"
+
+
+def doubted(phone: str, now: float) -> Refusal:
+    return _retry_s(phone, now), IN_DOUBT
+
+
+def _retry_s(phone: str, now: float) -> float:
     spread = zlib.crc32(f"{phone} {now}".encode()) / 2**32  # so that a refused crowd does not return as one
-    return RETRY_S * (0.5 + spread), "the cell is full"
+    return RETRY_S * (0.5 + spread)
 
 
 class Admission:

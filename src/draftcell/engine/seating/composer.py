@@ -29,7 +29,15 @@ class MissingTextError(Exception):
 class Composer:
     """Owns the rule of what is shared: a phone can point only to the operator's prefixes and to its own sessions."""
 
-    def __init__(self, table: Table, text: Text, named: Callable[[], NamedPrefixes], generation: int) -> None:
+    def __init__(
+        self,
+        table: Table,
+        text: Text,
+        named: Callable[[], NamedPrefixes],
+        generation: int,
+        whole: Callable[[Session], bool] = bool,
+    ) -> None:
+        self._whole = whole
         self._generation = generation
         self._table = table
         self._text = text
@@ -106,7 +114,7 @@ class Composer:
 
     def _own(self, phone: str, session_id: bytes, charge: Charge) -> Session:
         charge(REQUEST_S)  # it may be read from the archive
-        if (session := self.owned(phone, session_id)) is None:
+        if (session := self.owned(phone, session_id)) is None or not self._whole(session):
             raise MissingTextError("this phone has no such session, or it has expired")
         return session
 

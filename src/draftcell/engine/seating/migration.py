@@ -56,7 +56,7 @@ class Migrations:
         """The other cell that last served it, if one did."""
         return None if resume.from_cell == self._cell else resume.from_cell
 
-    def fetch(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
+    def fetch(self, connection: PhoneConnection, resume: Resume, now: float, doubting: bool) -> bool:
         """False if there is no other cell to ask. One that the fleet file lacks may return, until its copies go."""
         if (origin := self.origin(resume)) is None:
             return False
@@ -68,6 +68,7 @@ class Migrations:
         migration = Migration(next(self._numbers), connection, resume, until)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         fetch = Fetch(origin, resume.session, self._cell, connection.phone, migration.number, resume.position)
+        fetch.text_hash, fetch.doubting = resume.text_hash, doubting
         for name in holders:
             self._context.send(name, replace(fetch, detour=connection.move_overdue))
         return True

@@ -7,7 +7,7 @@ from math import inf
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import prefill_s
-from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, full
+from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, doubted, full
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
@@ -34,6 +34,7 @@ from draftcell.protocol.phone import (
 from draftcell.replication.catch_up import Adopted
 from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
 from draftcell.sessions.session import Session
+from draftcell.sessions.table import session_of
 
 NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
@@ -59,6 +60,7 @@ class SessionManager:
         self._seats = scheduler.seats
         self._reserves = scheduler.controller.reserves
         self._table = scheduler.primary.table
+        self._doubt = scheduler.primary.doubt
         self._migrations = migrations
         self._contests = Contests()
         self._composer = composer
@@ -204,6 +206,9 @@ class SessionManager:
         if (migration := self._migrations.answered(answer)) is None:
             return
         connection, resume = migration.connection, migration.resume
+        if answer.doubted:
+            self._hold(connection, resume, now)
+            return
         seat = self._seats.by_phone.get(connection.phone)
         theirs, table = answer.piece, self._table
         if theirs is not None and table.erased(connection.phone, theirs):
@@ -213,6 +218,9 @@ class SessionManager:
             self._send(connection, Refuse(resume.ticket, int(PHONE_TRIP_S * 1000), MAYBE_LATE))
             return
         if piece := theirs and self._migrations.news(resume, theirs, seat):
+            if not self._doubt.allows(connection.phone, resume, session_of(piece, piece.head) if piece.head else None):
+                self._hold(connection, resume, now)
+                return
             ours = table.get(resume.session)
             replaced = [ours] if ours is not None and ours.contradicts(piece) else []
             piece.touched, piece.rank = table.clock, self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))
@@ -286,7 +294,7 @@ class SessionManager:
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
             self._ask(connection, message, now)
-        elif not self._migrations.fetch(connection, message, now):
+        elif not self._migrations.fetch(connection, message, now, bool(self._doubt.missing)):
             self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
@@ -305,8 +313,12 @@ class SessionManager:
     def _open(self, connection: PhoneConnection, ask: Ask, request: Request, objection: str, now: float) -> None:
         """An objection stops only a new session. One that is saved has tokens to give, and may go on at a helper."""
         name = self._composer.session_id(connection.phone, request)
+        resume = Resume(ask.ticket, name, 0, vouch=ask.vouch)
         if (session := self._table.get(name)) is not None:
-            self._resume(connection, Resume(ask.ticket, name, 0), now, new=not session.tokens)
+            self._resume(connection, resume, now, new=not session.tokens)
+            return
+        if not self._doubt.allows(connection.phone, resume, None, asked=True):
+            self._hold(connection, resume, now)
             return
         if reason := objection or self._guard.objection(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
@@ -325,7 +337,7 @@ class SessionManager:
             self._refuse(connection, ask.ticket, refusal, now)
             return
         session = self._table.open(name, Head(connection.phone, request))
-        self._seat(connection, Resume(ask.ticket, name, 0), session, now, new=True)
+        self._seat(connection, resume, session, now, new=True)
 
     def _resume(
         self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False, gone_there: bool = False
@@ -335,7 +347,9 @@ class SessionManager:
         One that is `gone_there` has expired in the cell that it came from. What this cell has is from an earlier visit.
         """
         session = self._composer.owned(connection.phone, resume.session)
-        if session is not None and session.begins_with(resume.position, resume.text_hash):
+        if not self._doubt.allows(connection.phone, resume, session):
+            self._hold(connection, resume, now)
+        elif session is not None and session.begins_with(resume.position, resume.text_hash):
             request, ticket = session.head.request, resume.ticket
             if not self._at_hand(session):
                 self._unread[connection] = partial(self._resume, connection, resume, new=new)
@@ -356,6 +370,13 @@ class SessionManager:
                 self._seat(connection, resume, session, now, new)
         else:
             self._scheduler.outbox.post(connection, _missing(resume, session, gone_there))
+
+    def _hold(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
+        """A request in doubt waits at its phone, which is told to ask again once the request is saved."""
+        self._doubt.hold(connection.phone, resume, now)
+        retry_s, reason = doubted(connection.phone, now)
+        connection.account.refused(retry_s, now)
+        self._scheduler.outbox.post(connection, Refuse(resume.ticket, int(retry_s * 1000), reason))
 
     def _at_hand(self, session: Session) -> bool:
         """Whether the session's size is known. If not, it is counted off the loop, and only its own phone waits."""
@@ -430,6 +451,7 @@ class SessionManager:
         seats.end_request(seat)  # which another link may have announced
         self._scheduler.meter.phones[seat.number] = seat.phone
         session.rank = self._scheduler.primary.next_rank(session.rank)
+        self._doubt.clear(session)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
         seats.came_back(seat)
         self.starts.begin(seat, start, now)

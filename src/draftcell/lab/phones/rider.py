@@ -8,6 +8,7 @@ from draftcell.client.errors import ClientError
 from draftcell.client.links import Line
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
+from draftcell.client.vouching import Voucher
 from draftcell.lab.phones.asking import asker_for
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw
 from draftcell.ports import Clock, Network, Timer
@@ -38,6 +39,16 @@ class WatchedPhone(Phone):
         super().answered(message, by_primary)
 
 
+class NeverVouching(Voucher):
+    def sending(self, cell: int, epoch: int, doubt: int, acked: bool) -> tuple[int, bool]:
+        return 0, False
+
+
+class OldPhone(WatchedPhone):
+    def _voucher(self, new: bool) -> Voucher:
+        return NeverVouching(new)
+
+
 class Rider(Listener):
     """Joins `spec.join_s` after `start`, and asks until it vanishes or is told to `leave`."""
 
@@ -64,7 +75,8 @@ class Rider(Listener):
         self._vanishing: Timer | None = None
 
         def join() -> None:
-            self.phone = WatchedPhone(clock, network, self._asker.drafter, servers, spec.cell, credential)
+            kind = WatchedPhone if spec.group.vouches else OldPhone
+            self.phone = kind(clock, network, self._asker.drafter, servers, spec.cell, credential)
             if spec.stay_s is not None:
                 self._vanishing = clock.call_at(start + spec.join_s + spec.stay_s, self.vanish)
             self._ask()
@@ -114,7 +126,7 @@ class Rider(Listener):
         keys = {"prompt": prompt, "seed": seed, "max_tokens": max_tokens}
         named = {"prefix": group.prefix} if self._prefix else {}
         self._note("ask", cell=self.phone.cell, session=self._session, **keys, **named)
-        self.phone.ask(request, self)
+        self.phone.ask(request, self, new=True)
 
     def _depart(self) -> Phone | None:
         self._next.cancel()

@@ -185,6 +185,7 @@ class Group(Table, frozen=True, kw_only=True):
     ranked: Annotated[int, Meta(ge=0, le=4)] = 0  # guesses a step; 0 is a plain drafter, with no confidences
     confidence_bias: Spread = 1.0
     fading: Spread = 0.0
+    vouches: bool = True  # phones of 0.4.0 cannot, and so wait at a cell that is in doubt
 
     def __post_init__(self) -> None:
         _check_spreads(self)

@@ -17,6 +17,7 @@ from itertools import accumulate
 from typing import get_args
 
 from msgspec import Struct
+from msgspec.json import decode
 from msgspec.structs import replace
 
 from draftcell.lab.check.checker import BASELINES, Checker
@@ -31,6 +32,7 @@ from draftcell.lab.sim.strikes import Strikes
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.lab.sim.world import LateError, ViolationError
+from draftcell.protocol.peer import Record
 from draftcell.replication import catch_up
 from draftcell.replication import session_log as copy
 from draftcell.settings import ControlSettings, PolicyName
@@ -230,7 +232,8 @@ class Storm:
 
     def _count(self, trial: Trial, checker: Checker) -> None:
         outcome, seat_changes = self.outcome, checker.tally.seat_changes.values()
-        outcome.epochs += sum(record.epoch for cell in trial.scenario.cells if (record := trial.record(cell)))
+        records = (trial.store.versions[cell] for cell in trial.scenario.cells)
+        outcome.epochs += sum(len({decode(value, type=Record).epoch for value in values}) for values in records)
         outcome.checks += trial.watch.checks
         outcome.simulated_s += trial.now_s
         outcome.most_seated = max(outcome.most_seated, *(max(accumulate(changes)) for changes in seat_changes))
@@ -278,6 +281,7 @@ def _draw_scenario(rng: random.Random, seed: int, orderly: bool) -> Scenario:
                 prompt_bytes=(0, 100),
                 reply_tokens=((0, 1), (50, 30), (100, 300)),
                 think_s=((0, 0), (50, 0), (100, 3)),
+                vouches=(seed + cell) % 3 > 0,
             )
             for cell, count in zip(cells, crowds, strict=True)
         ),

@@ -128,7 +128,9 @@ class Cluster:
         """Every cell is served, with all the standbys that it should have, by running processes, and none is late."""
         for cell in self.fleet.cells:
             record = self.record(cell.id)
-            if record is None or record.quorum or self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
+            if record is None or record.quorum or record.unmerged:
+                return False
+            if self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
                 return False
             live = [machine.member_for(cell.id) for machine in self.members(cell.id) if machine.process.alive]
             if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):

@@ -4,6 +4,7 @@
 - Whoever serves a cell holds every one of those tokens, until the cell has been served for `retention_s` more.
 - No primary acknowledges less of a reply than an earlier one did, for it would then commit those positions again.
 - No primary holds an erased session if it can know of the erasure, or an expired one (`expiry`).
+- A cell in doubt owes what `doubts` says.
 - In the end every session leaves every disk.
 
 Nothing here reads a clock, a mark or a stamp of the servers, or what they take to be erased.
@@ -14,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from draftcell.lab.sim.disk import CellContents, Contents, logged, outranks
+from draftcell.lab.sim.doubts import Doubts
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
 from draftcell.lab.sim.findings import Excuse, Harm
@@ -39,6 +41,7 @@ class Custody:
         self._ledger = trial.ledger
         self._sound = sound
         self._expiry = Expiry(trial)
+        self._doubts = Doubts(trial, _text_on)
         self._first_store: dict[bytes, int] = {}  # by session: the last restore of the store before it was asked for
         trial.watch.on_wanted.append(lambda _, session: self._first_store.setdefault(session, trial.store.restored_in))
         trial.watch.on_lost = lambda session, what: self.differs(session, Harm.LOST, what)
@@ -47,6 +50,7 @@ class Custody:
 
     def spoil(self, machine: Machine, contents: Contents) -> None:
         """Replace the folder of a stopped server, but for any cell of which it has the last copy of some token."""
+        self._doubts.waits.clear()
         needed = self.needed(machine, contents)
         kept = {cell: held for cell, held in machine.folder.contents.items() if cell in needed}
         machine.folder.contents = {cell: held.copy() for cell, held in contents.items()} | kept
@@ -79,6 +83,7 @@ class Custody:
                         trial.excused[Excuse.DESTROYED].add(session)
                     del debts[session]
                     trial.watch.excuse(session)
+        self._doubts.waits.clear()
         trial.watch.forget_epochs(given_up)
 
     def differs(self, session: bytes, harm: Harm, what: str) -> None:
@@ -99,11 +104,12 @@ class Custody:
                 what = f"phone {erasure.phone} was said to be erased, but {holder} has its session {min(left).hex()}"
                 self._trial.fail(Harm.ERASED, what)
 
-    def await_expiry(self) -> None:
+    def await_expiry(self, but: Machine | None = None) -> None:
         """Call this once the riders have left."""
         trial = self._trial
         until = trial.now_s + trial.fleet.retention_s + LEAVES_FILES_WITHIN_S
-        while holders := [holder for holder, held in self._holdings(trial.machines.values()).items() if held]:
+        machines = [machine for machine in trial.machines.values() if machine is not but]
+        while holders := [holder for holder, held in self._holdings(machines).items() if held]:
             if trial.now_s > until:
                 trial.fail(Harm.OVERDUE, f"every session had expired a minute before, but {holders[0]} still has some")
             trial.run_for(3)
@@ -142,8 +148,11 @@ class Custody:
 
     def _audit_primary(self, machine: Machine, cell: int, epoch: int) -> None:
         trial, what = self._trial, f"{machine} serves cell {cell} in epoch {epoch}"
-        held = {bytes.fromhex(row.session): row.tokens for row in machine.node.stored(cell) or ()}
+        rows = {bytes.fromhex(row.session): row for row in machine.node.stored(cell) or ()}
+        held = {session: row.tokens for session, row in rows.items()}
         for session, debt in list(self._ledger.debts[cell].items()):
+            if self._doubts.covers(cell, session) and not (session in rows and rows[session].whole):
+                continue
             if not debt.met_by(text := held.get(session)) and self._owed(cell, session, epoch):
                 self._unpaid(cell, session, text, what)
         for erasure in trial.erasures:
@@ -152,6 +161,7 @@ class Custody:
             if left and erasure.done:
                 trial.excused[Excuse.ERASURE_FORGOTTEN] |= left
         self._expiry.audit(machine, cell, held)
+        self._doubts.audit(machine, cell, held)
 
     def _unpaid(self, cell: int, session: bytes, text: list[int] | None, what: str) -> None:
         trial, length = self._trial, self._ledger.debts[cell][session].length
@@ -171,6 +181,10 @@ class Custody:
 def _in_step_epoch(contents: CellContents) -> int:
     """A deposed primary may have made the same tokens by itself, without syncing those that were acknowledged."""
     return max((standing.progress[0] for standing in logged(contents.entries, Standing)), default=0)
+
+
+def _text_on(machine: Machine, cell: int, session: bytes) -> list[int] | None:
+    return texts_in(held).get(session) if (held := machine.folder.contents.get(cell)) else None
 
 
 def texts_in(contents: CellContents) -> Texts:

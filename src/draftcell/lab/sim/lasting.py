@@ -44,9 +44,9 @@ class Lasting:
             repair()
 
     def leaves_a_way(self, store_troubled: bool) -> bool:
-        """Whether every cell must serve in spite of it, now that all other faults are repaired.
+        """Whether every rider must be served in spite of it, now that all other faults are repaired.
 
-        An ailing server can still give its copy, so it holds nobody up. An absent one is rightly awaited, unless every
+        An ailing server can still give its copy, so it holds nobody up. An absent one may leave a doubt, unless every
         other process of the record is still running with its copy, and has had no reason to doubt the store.
         """
         trial = self._trial
@@ -63,11 +63,13 @@ class Lasting:
             if member.name != self._machine.name
         )
         return intact and not (
-            store_troubled or trial.store.tampered or any(record.quorum for record in records.values())
+            store_troubled
+            or trial.store.tampered
+            or any(record.quorum or record.unmerged for record in records.values())
         )
 
     def judge_waiting(self) -> None:
-        """A cell that is not served must say that it awaits this server, and no other.
+        """Every cell must be served, and may be in doubt of this server and no other.
 
         One that was served a moment ago may be changing primaries, which has the usual wait.
         """
@@ -76,7 +78,7 @@ class Lasting:
         while unexplained := [cell for cell in unexplained if not self._explains(cell)]:
             for cell in unexplained:
                 if served.seconds(cell, now) <= served.seconds(cell, trial.world.now - LONGEST_WAIT_S):
-                    what = f"cell {cell} stood still, and did not say that it awaited {self._machine.name}"
+                    what = f"cell {cell} stood still, although it lacked only {self._machine.name}"
                     raise LateError(f"at {trial.now_s:.3f} s, {what}: {trial.describe()}")
             trial.run_for(LOOK_EVERY_S)
 
@@ -84,7 +86,7 @@ class Lasting:
         name, machines = self._machine.name, self._trial.machines.values()
         others = [each for each in machines if each is not self._machine or self.kind in AILMENTS]
         rows = [row for each in others if (row := each.status(cell))]
-        return any(row.serving or (list(row.awaited) == [name] and name in row.waiting_for) for row in rows)
+        return any(row.serving and row.missing in ([], [name]) for row in rows)
 
 
 def draw_lasting(trial: Trial, rng: random.Random, within_s: float, say: Callable[[str], object]) -> Lasting | None:

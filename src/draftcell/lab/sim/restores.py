@@ -2,7 +2,7 @@
 
 The fleet is founded again on blank disks, goes on from backups without its newest server, and meets disks of its own
 earlier lives. Dates are wrong, bits flip, servers sleep through a cell's removal, and riders ask the same again of
-engines that waver. Each history favours a few kinds of step.
+engines that waver. Each history favours a few kinds of step. In some, a server dies for good, and nobody gives it up.
 """
 
 import random
@@ -80,6 +80,7 @@ class Restores:
         self._backups = [Backup("blank", {}, {})]
         self._down: dict[Machine, Repair] = {}
         self._visits: dict[int, Visit] = {}
+        self._dead: Machine | None = None
 
     def run(self) -> None:
         rng = self._rng
@@ -92,15 +93,30 @@ class Restores:
                 machine.date_error_s = rng.choice(DATE_ERRORS_S)
             self._say(f"* the dates are out by {[machine.date_error_s for machine in self._machines]} s")
             self._counts["wrong dates"] += 1
-        for step in [*rng.choices(list(steps), weights, k=STEPS), self._start_all]:
+        drawn, fate = rng.choices(list(steps), weights, k=STEPS), random.Random(f"dead/{self._trial.scenario.seed}")
+        if fate.random() < 0.4:
+            drawn.insert(fate.randrange(STEPS), self._die)
+        for step in [*drawn, self._start_all]:
             if rng.random() < 0.6:
                 self._ask()
             self._counts[step.__name__.lstrip("_")] += 1
             step()
             self._trial.run_for(BETWEEN_STEPS_S)
-        self._trial.settle()
-        self._trial.run_for(2 * BETWEEN_STEPS_S)
-        self._custody.await_expiry()
+        trial = self._trial
+        if self._dead is None:
+            trial.settle()
+        trial.run_until(lambda: all(map(trial.serving, trial.scenario.cells)), SERVES_WITHIN_S, "every cell")
+        trial.run_for(2 * BETWEEN_STEPS_S)
+        self._custody.await_expiry(but=self._dead)
+
+    def _die(self) -> None:
+        """In a power cut, after which the others may have old disks."""
+        self._dead = self._any_server()
+        self._kill(*self._machines)
+        self._say(f"* {self._dead} never returns")
+        if self._rng.random() < 0.6:
+            self._restore(self._any_backup(), *(machine for machine in self._machines if machine is not self._dead))
+        self._start_all()
 
     def _ask(self) -> None:
         for phone in RIDERS:
@@ -196,10 +212,12 @@ class Restores:
 
     def _start_all(self, but: Machine | None = None) -> None:
         """The operator then rebuilds any lost record, and gives up the server that stays away."""
+        if self._dead is not None:
+            but = None
         if but is not None:
             self._say(f"* go on without {but}")
             self._custody.write_off(but)
-        for machine in [machine for machine in self._down if machine is not but]:
+        for machine in [machine for machine in self._down if machine not in (but, self._dead)]:
             self._say(f"* start {machine}")
             self._down.pop(machine)()
         self._trial.run_for(BETWEEN_STEPS_S)

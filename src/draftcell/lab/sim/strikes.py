@@ -105,7 +105,7 @@ class Strikes:
         return trial.now_s + RESUME_WITHIN_S + prefill_s
 
     def _outlast(self, lasting: Lasting, store_troubled: bool, prefill_s: float) -> float:
-        """Either the cells serve while it lasts, or they wait for that server and serve within 5 s of its repair."""
+        """The cells serve while it lasts. Riders who must wait for that server are served within 5 s of its repair."""
         trial, must_serve = self._trial, lasting.leaves_a_way(store_troubled)
         self._counts[f"lasting {lasting.kind}"] += 1
         # A cell may first go to the ailing server, and so needs the time of one more failover.
@@ -115,6 +115,10 @@ class Strikes:
             lasting.end()
             return waits_from_s
         lasting.judge_waiting()
+        doubting = any(record.unmerged for cell in trial.scenario.cells if (record := trial.record(cell)))
+        if doubting and trial.fleet.retention_s < LONGEST_FAULT_S:
+            self._counts["doubt past the retention"] += 1
+            trial.run_for(LONGEST_FAULT_S)
         lasting.end()
         waits_from_s = trial.now_s + RESUME_WITHIN_S + prefill_s
         trial.run_until(lambda: all(map(trial.serving, trial.scenario.cells)), RESUME_WITHIN_S, "the cells that waited")

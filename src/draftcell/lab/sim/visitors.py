@@ -40,11 +40,17 @@ class Visit(Listener):
         handset = Handset(replace(draw_phones(trial.scenario)[0], phone=phone), trial.stations[cell])
         self._phone = App(trial.world, handset, NoDrafter(), cell_urls(trial.fleet, cell), cell, str(phone))
         self._phone.take_tickets_from(rng.randrange(2**30))
-        self._reply = self._phone.ask(request, self)
+        new = not any(row["event"] == "visit" and row["session"] == self.session.hex() for row in trial.rows)
+        trial.note(trial.world.now, "visit", phone=phone, session=self.session.hex())
+        self._reply = self._phone.ask(request, self, new)
         trial.world.after(rng.choice(PATIENCE_S), self.leave)
 
     def admitted(self) -> None:
         self._trial.note(self._trial.world.now, "admit", phone=self._name, session=self.session.hex())
+
+    def acked(self, position: int, tokens: list[int]) -> None:
+        keys = {"phone": self._name, "session": self.session.hex(), "position": position, "tokens": tokens}
+        self._trial.note(self._trial.world.now, "ack", **keys)
 
     def ended(self, error: ClientError | None) -> None:
         if error is not None and self.session not in self._trial.erased:

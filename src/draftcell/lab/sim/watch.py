@@ -4,6 +4,7 @@
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
+  In a cell that is in doubt, they may lack what only the missing server's disk has.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
@@ -30,8 +31,10 @@ from draftcell.protocol.phone import (
     Admit,
     Ask,
     Compose,
+    Error,
     Hello,
     Leave,
+    Refuse,
     Resume,
     Status,
     ToPhone,
@@ -67,11 +70,14 @@ class Watch:
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
         self.on_wanted: list[Callable[[int, bytes], object]] = []  # a request for a cell's session has reached a server
         self.on_left: list[Callable[[Machine, Hello], object]] = []  # a phone has told a server that it leaves
+        self.on_request: list[Callable[[Hello, Ask | Resume, bytes], object]] = []
+        self.on_denied: list[Callable[[Machine, Hello, Refuse | Error], object]] = []
         self.on_lost: Callable[[bytes, str], object] = self._lost
         self._cluster = cluster
         self._served = served
         self._erasures = erasures
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
+        self._retired: set[tuple[str, int]] = set()  # of those
         self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
         # By cell and server. A disk may be wiped afterwards.
         self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(Lengths))
@@ -86,6 +92,11 @@ class Watch:
         """No disk need hold what was shown of the session so far."""
         for shown in self._shown.values():
             shown.pop(session, None)
+
+    def retire_tickets(self, phone: str, session: bytes, but: int) -> None:
+        """The phone has vouched, and takes no ack with an earlier ticket."""
+        tickets = (key for key, each in self._sessions.items() if each == session and key[1] < but)
+        self._retired.update(key for key in tickets if key[0] == phone)
 
     def counts_on(self, cell: int, name: str) -> bool:
         """By the newest record that was written, whatever the store holds now, or by the last, if that is older."""
@@ -138,6 +149,9 @@ class Watch:
         elif isinstance(request, Leave):
             for told in self.on_left:
                 told(machine, hello)
+        if wanted and isinstance(request, Ask | Resume):
+            for requested in self.on_request:
+                requested(hello, request, wanted[0][1])
         for listener, each in product(self.on_wanted, wanted):
             listener(*each)
 
@@ -155,6 +169,11 @@ class Watch:
             speaker = (message.relayed and machine.node.cells[hello.cell].relay.primary) or machine.member
             if (leader := self._leaders.setdefault((hello.cell, message.epoch), speaker)) != speaker:
                 self._fail(f"{leader.name} and {speaker.name} both served cell {hello.cell} in epoch {message.epoch}")
+        elif isinstance(message, Refuse | Error):
+            for denied in self.on_denied:
+                denied(machine, hello, message)
+        elif isinstance(message, Admit | Ack) and (hello.credential, message.ticket) in self._retired:
+            return
         elif isinstance(message, Admit):
             self._sessions[hello.credential, message.ticket] = message.session
             self._erasures.admitted(machine, hello.cell, hello.credential, message.session)
@@ -202,9 +221,11 @@ class Watch:
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         disks = cache(lengths_on_disk)
+        present = [each for name, each in self._cluster.machines.items() if name not in record.unmerged]
         for session, (length, shown_at) in list(self._shown[cell].items()):
             owed = shown_at > kept_since and session not in self.erased
-            if owed and (short := self._short(cell, session, length, disks)):
+            left = max(disks(each, cell).get(session, -1) for each in present) if record.unmerged else length
+            if owed and (short := self._short(cell, session, min(length, left), disks)):
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
     def _forgotten(self, cell: int, record: Record) -> bool:

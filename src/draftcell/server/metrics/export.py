@@ -39,6 +39,9 @@ HELP = {
     "standbys": "Standbys in step with this primary.",
     "standbys_wanted": "Standbys that the cell should have.",
     "sessions": "Sessions stored, finished or not.",
+    "missing_server": "The cell went on without this server, and is in doubt until it returns or is given up.",
+    "sessions_in_doubt": "Sessions whose phones are being told to wait for the missing server.",
+    "doubt_left_seconds": "Of service, until a cell in doubt serves phones that cannot vouch.",
     "differing_copies_total": "Times that this primary found two texts for one reply. Any shows a faulty engine.",
     "connected_phones": "Phones with a link to this server.",
     "floor_tokens_per_second": "The rate floor that is in force.",
@@ -132,6 +135,9 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
     if status.role == "primary":
         yield "standbys", labels, len(status.standbys)
         yield "standbys_wanted", labels, cell.standbys_wanted
+        yield "sessions_in_doubt", labels, status.waiting_sessions
+    for name in status.missing:
+        yield "missing_server", labels | {"missing": name}, 1
 
 
 def _work(cell: Cell, labels: Labels) -> Iterator[Reading]:
@@ -159,6 +165,7 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     seats, shares = service.scheduler.seats.by_number.values(), service.shares.shares.values()
     unstarted = [s for s in seats if not s.running and s.connection and s.session and not s.session.finish]
     yield "seats", labels, len(seats)
+    yield "doubt_left_seconds", labels, service.primary.doubt.left_s
     yield "floor_tokens_per_second", labels, service.scheduler.controller.floor.tokens_s
     yield "guessed_tokens_per_turn", labels, service.scheduler.controller.guesses.tokens
     yield "num_requests_running", labels, service.scheduler.running

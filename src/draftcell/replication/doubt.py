@@ -1,0 +1,127 @@
+"""A cell that went on without one server, which may hold the only copy of tokens that a phone was shown.
+
+A write needs two running processes, so a census of all but one server leaves no older primary able to commit. What it
+leaves open is each session's text. A session is therefore served only once it is cleared, in one of two ways:
+
+- Its phone vouches, to this term, that it was never shown more than it names, and this copy begins with that.
+- The line has been served for the whole retention, so all that the missing server holds has expired, but for text that
+  a waiting phone has named. The copy must match each of those requests.
+
+Any other request is saved (`sessions.waits`) and told to wait. It leaves its session's rank and stamp as they were.
+The record names the missing server, so takeovers inherit the doubt. A full census ends it.
+"""
+
+from math import inf
+from typing import TYPE_CHECKING
+
+from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.peer import Piece, PreVote, Record, Wait, Witness
+from draftcell.protocol.phone import Resume
+from draftcell.replication.context import Context
+from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
+from draftcell.sessions import lines
+from draftcell.sessions.erasures import owner
+from draftcell.sessions.session import Session
+
+if TYPE_CHECKING:
+    from draftcell.replication.primary import Primary
+
+WAITS_A_PHONE = 8
+MOST_WAITS = 8 * MAX_SEATS
+
+
+class Doubt:
+    """Owns one primary's doubt, from the census that left a server out to the one that has them all."""
+
+    def __init__(self, context: Context, primary: "Primary", record: Record) -> None:
+        self.missing = record.unmerged
+        self.returned_at: float | None = None  # since when the missing server has been answering
+        self._name = 1 + lines.draw(context.me, context.cell, record.term) % (2**31 - 1)
+        self._context = context
+        self._primary = primary
+        self._table = primary.table
+        self._asked_at = self._heard_at = -inf
+        self._ending = False
+        self._waiting: dict[bytes, float] = {}  # by session: when it was last told to
+
+    @property
+    def name(self) -> int:
+        """What a vouch must repeat, or 0 outside doubt. An epoch would not do, as one can be forgotten and reused."""
+        return self._name if self.missing else 0
+
+    @property
+    def waiting(self) -> int:
+        return len(self._waiting)
+
+    @property
+    def left_s(self) -> int:
+        """Of service, until phones that cannot vouch are served again."""
+        return max(0, self._primary.retention_s + 1 - lines.second_of(self._table.clock)) if self.missing else 0
+
+    def sure(self, phone: str, name: bytes, copy: Session | None) -> bool:
+        """Whether that copy, or the lack of one, is known to be all that the phone was shown of the session."""
+        table = self._table
+        if not self.missing or lines.line_of(table.cleared.get(name, 0)) == table.line:
+            return True
+        named = (wait for wait in table.waits if wait.session == name and wait.owner == owner(phone))
+        return not self.left_s and all(copy and copy.begins_with(wait.position, wait.text_hash) for wait in named)
+
+    def whole(self, session: Session) -> bool:
+        return self.sure(session.head.phone, session.id, session)
+
+    def allows(self, phone: str, request: Resume, copy: Session | None, asked: bool = False) -> bool:
+        """Whether the request may be answered from that copy. A session that is `asked` for in full needs none."""
+        if self.sure(phone, request.session, copy):
+            return True
+        matches = copy.begins_with(request.position, request.text_hash) if copy else asked
+        return matches and request.vouch == self._name
+
+    def clear(self, session: Session) -> None:
+        """Its request has been taken. The mark is a stamp, so it counts for nothing after another recovery."""
+        if self.missing:
+            self._table.cleared[session.id] = self._table.clock
+
+    def marks(self, pieces: list[Piece]) -> list[bytes]:
+        """The cleared sessions among those of a write, so that no mark reaches a standby ahead of its text."""
+        if not self.missing:
+            return []
+        table = self._table
+        names = [each.session for each in pieces if lines.line_of(table.cleared.get(each.session, 0)) == table.line]
+        table.cleared |= dict.fromkeys(names, table.clock)
+        return names
+
+    def hold(self, phone: str, request: Resume, now: float) -> None:
+        """The request must wait. The next write saves it, and it must not be told so before."""
+        table = self._table
+        if self.missing:
+            self._waiting[request.session] = now
+        if request.position:
+            wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
+            own = (each.owner == wait.owner and each.line == wait.line for each in table.waits)
+            if wait in table.waits or (len(table.waits) < MOST_WAITS and sum(own) < WAITS_A_PHONE):
+                table.meet_waits({wait: lines.second_of(table.clock)})
+
+    def tick(self, now: float) -> None:
+        """Call once the primary has inherited all that it can."""
+        if not self.missing or self._ending:
+            return
+        if self.returned_at is not None and self._primary.census.taken_at > self.returned_at:
+            self._ending, self.returned_at = True, None
+            self._primary.write([], self._end)  # which a primary that has been replaced never sees confirmed
+        elif now >= self._asked_at + ANSWER_S:
+            self._asked_at = now
+            self._waiting = {name: at for name, at in self._waiting.items() if now < at + AUDIT_S}
+            if now > self._heard_at + GIVE_UP_S:
+                self.returned_at = None
+            for name in self.missing:
+                self._context.send(name, PreVote(self._context.cell, 0, founding=True))
+
+    def witnessed(self, name: str, witness: Witness, now: float) -> None:
+        if name in self.missing and not self._ending:
+            self._heard_at, self.returned_at = now, self.returned_at or now
+            if witness.known is None and name not in (*self._context.candidates, *self._context.former()):
+                self._primary.census.without |= {name}  # a founding lacked only its word that it has no copy
+
+    def _end(self) -> None:
+        self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} has answered")
+        self.missing, self._waiting = (), {}
