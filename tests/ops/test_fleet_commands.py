@@ -115,8 +115,10 @@ def test_a_cell_goes_on_without_a_server_that_is_gone(tmp_path):
             fleet.kill(name)
         for name in "bc":
             fleet.start(name)
-        until(lambda: fleet.cell("b").get("awaited") == fleet.cell("c").get("awaited") == ["a"])
-        assert "recover --without a" in " ".join(fleet.run("status").stdout.split())
+        until(lambda: any(each.get("serving") and each["missing"] == ["a"] for each in map(fleet.cell, "bc")))
+        shown = " ".join(fleet.run("status").stdout.split())
+        assert "recover --without a" in shown and "serving in doubt without a, 0 waiting" in shown
+        assert any('"whole":false' in fleet.http(name, "/cells/0/sessions")[1] for name in "bc")
         done = fleet.run("recover", "--without", "a", "left-the-fleet")
         assert (done.returncode, "cell 0: recovered" in done.stdout) == (0, True)
         assert saved in [fleet.http(name, "/cells/0/sessions") for name in "bc"]
