@@ -3,12 +3,48 @@
 import asyncio
 import json
 import shutil
+from contextlib import closing
 
 import pytest
+from folders import file_of, files_bytes, fill, no_restart, opened, piece, swept, synced, take
 from real_fleet import first_tokens, real_fleet, until
 
 from draftcell.client import Request
+from draftcell.disk.folder import DataFolder, FolderPart
 from draftcell.settings import CellSettings
+
+
+def test_a_purge_finds_an_added_file_though_a_write_is_under_way(tmp_path):
+    async def purge():
+        async with opened(tmp_path / "data") as (folder, copy):
+            take(copy, piece(1))
+            await synced(copy)
+            shutil.copy(file_of(tmp_path / "backup", "log"), folder.path / "cell-0")
+            take(copy, piece(2))
+            await swept(folder, older_than_s=0)
+
+    fill(tmp_path / "backup", [piece(9, prompt="<private>")])
+    asyncio.run(purge())
+    assert b"<private>" not in files_bytes(tmp_path / "data")
+
+
+def test_workers_that_purge_at_once_each_delete_all_that_is_set_aside(tmp_path, caplog):
+    async def purge(number, life):
+        part = FolderPart(lambda cell: cell == number, life)
+        with closing(DataFolder(path, 900, no_restart, part)) as folder:
+            await asyncio.sleep(0)  # so that all are open
+            await swept(folder, older_than_s=0)
+            assert not list(path.glob("corrupt-*"))
+
+    async def all_purge():
+        with (tmp_path / "life").open("w") as life:
+            await asyncio.gather(*(purge(number, life.fileno()) for number in range(3)))
+
+    path = tmp_path / "data"
+    for number in range(600):
+        (path / f"corrupt-{number % 30}" / str(number)).mkdir(parents=True)
+    asyncio.run(all_purge())
+    assert "cannot delete" not in caplog.text
 
 
 @pytest.mark.cluster

@@ -5,7 +5,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from draftcell.disk.files import sync
@@ -35,12 +35,15 @@ def scratch(folder: Path, purpose: str) -> Iterator[Path]:
 
 
 def delete_set_aside(folder: Path, older_than_s: float) -> None:
+    """Each of a server's workers does this after it has set its own files aside, so another may get there first."""
     for aside in folder.glob(f"{PREFIX}*"):
-        age_s = time.time() - aside.lstat().st_mtime
-        if max(age_s, 0) >= older_than_s:
-            delete(aside)
-        elif age_s < 0:  # the date has been put back, so its age is unknown and is counted from now
-            os.utime(aside, follow_symlinks=False)
+        while os.path.lexists(aside):
+            with suppress(FileNotFoundError):
+                if (age_s := time.time() - aside.lstat().st_mtime) < 0:  # the date has been put back, so count from now
+                    os.utime(aside, follow_symlinks=False)
+                if max(age_s, 0) < older_than_s:
+                    break
+                delete(aside)
 
 
 def delete(path: Path) -> None:

@@ -144,7 +144,7 @@ class CellFiles:
 
     def in_place(self) -> bool:
         """Whether a restart would read these files, and no others."""
-        return all(file.in_place() for file in self._files()) and not self._strangers()
+        return all(file.in_place() for file in self._files()) and not self.strangers()
 
     def untouched(self, segments: bool) -> bool:
         """A quicker look, at the logs and perhaps the segments. On a thread, each file costs a wait for the GIL."""
@@ -164,7 +164,7 @@ class CellFiles:
         for segment in self.segments:
             if [file.accept_changes() for file in segment.files][:1] == [True]:  # a start checks the index
                 sum(segment.check())
-        if strangers := self._strangers():
+        if strangers := self.strangers():
             set_aside(self.path.parent, strangers, "replaced")
         astray, self._others = [file for file in self._files() if not leads_to(file.path, file.descriptor)], []
         for file in astray:
@@ -277,7 +277,7 @@ class CellFiles:
     def _listed(self) -> list[Path]:
         return [path for path in self.path.iterdir() if path.name.startswith(("log-", "sessions-", "index-"))]
 
-    def _strangers(self) -> list[Path]:
+    def strangers(self) -> list[Path]:
         """Files such as ours that something else has put here."""
         ours = {file.path: file.seen[:2] for file in (*self._files(), *self._dropped)}
         with suppress(OSError):

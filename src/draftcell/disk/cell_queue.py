@@ -81,9 +81,12 @@ class CellQueue:
         self._write_next()
 
     def look(self) -> threading.Event:
-        """A cell that waits writes nothing, and its files matter most. The result is set once they are tidy."""
+        """Find what no write would: any change to an idle cell's files, and files added to a busy one's.
+
+        The result is set once they are tidy.
+        """
         tidy = threading.Event()
-        if self.files.untidy or (self._began is None and not self.files.in_place()):
+        if self.files.untidy or (not self.files.in_place() if self._began is None else self.files.strangers()):
             self.submit([], None, tidy.set)
         else:
             tidy.set()

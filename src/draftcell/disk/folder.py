@@ -37,7 +37,6 @@ class FolderPart(NamedTuple):
     """What one worker has of a folder that its station has opened by `share_folder`."""
 
     holds: Callable[[int], bool]  # by cell
-    deletes_set_aside: bool
     life: int  # a file that the writer keeps open too, so that the next worker can wait until both have gone
 
 
@@ -140,10 +139,6 @@ class DataFolder:
         """Of those in the folder, this worker's or the others'."""
         return [cell for cell in layout.cells_in(self.path) if own == (self._part is None or self._part.holds(cell))]
 
-    def _delete_set_aside(self, older_than_s: float) -> None:
-        if self._part is None or self._part.deletes_set_aside:
-            delete_set_aside(self.path, older_than_s)
-
     def _queue(self, cell: int) -> CellQueue:
         if cell not in self._queues:
             self._queues = self._queues | {cell: self._new_queue(CellFiles(layout.cell_folder(self.path, cell)))}
@@ -218,7 +213,7 @@ class DataFolder:
                 ready = all(each.wait(RETRY_EVERY_S) for each in tidy.values())
                 for queue in tidy:
                     queue.files.sweep()
-                self._delete_set_aside(older_than_s)
+                delete_set_aside(self.path, older_than_s)
             except OSError as error:
                 log.warning("cannot delete expired files from %s: %s", self.path, error)
                 self._closing.wait(WARN_EVERY_S)
@@ -230,7 +225,7 @@ class DataFolder:
     def _await_room(self, retention_s: int) -> None:
         while not self._closing.wait(LOOK_FOR_ROOM_EVERY_S):
             with suppress(OSError):
-                self._delete_set_aside(retention_s)
+                delete_set_aside(self.path, retention_s)
             if not is_full(self.path):
                 self._room.set()
                 return

@@ -102,7 +102,7 @@ class Worker:
         self._binding = binding = Binding(store, fleet, launch.data, brief.facts.fingerprint)
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
-        part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, not brief.number, self._life.fileno())
+        part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
         stack.callback((disk := DataFolder(launch.data, fleet.retention_s, _end, part)).close)
         holdings = process.Holdings(self._verifier, store, binding, records, disk, station)
         self._node = process.start_node(site, clock, holdings, stack, None, (brief.workers, brief.number))
