@@ -265,7 +265,7 @@ class Service:
         most = capacity.sessions(self._resources.cost, after_loss=True)
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
         reserve = self.primary.membership.record.reserve is not None
-        return Surroundings(standbys, lenders, homes, me == home, others_s, own, self.scheduler.running, most, reserve)
+        return Surroundings(standbys, lenders, homes, others_s, own, self.scheduler.running, most, reserve)
 
     def _seats_elsewhere(self) -> int:
         return self._resources.sessions() - len(self.scheduler.seats)

@@ -39,6 +39,7 @@ class Room(Struct, gc=False):
     due: bool = False  # leave the policy no choice: take `first`, or else the longest waits among those seats
     first: Ints | None = None  # seats that are due, which take the first slots
     most_waited_s: float = np.inf  # a seat that has waited longer could not bear the loss of this turn
+    price: float | None = None  # on a helper whose guests bid for their turns
 
 
 class Outcome(Struct, gc=False):
@@ -157,6 +158,10 @@ class Controller:
         """How many seats `pick` could return now."""
         return int(np.count_nonzero(self.waiting))
 
+    def outbidding(self, now: float, prices: Floats | float) -> Flags:
+        """The seats that would pay these prices for a turn now. Under a policy that makes no bids, any would pay 1."""
+        return self.waiting & (prices <= 1)
+
     def waits_s(self, now: float) -> Floats:
         """By seat, the time since its last turn. It is negative for a seat that is in a batch or wants no turn."""
         return np.where(self.waiting, now - self.served_at, -1.0)
@@ -173,7 +178,7 @@ class Controller:
             self.waiting = waiting & room.seats
         if room.most_waited_s < np.inf:
             self.waiting = self.waiting & (self.served_at >= now - room.most_waited_s)
-        seats, lengths = self._call(now, room) if room.due else self._fill(now, room)
+        seats, lengths = (self._call if room.due else self._fill if room.price is None else self._buy)(now, room)
         self.waiting = waiting
         self.waiting[seats] = False
         if not len(seats):
@@ -239,6 +244,10 @@ class Controller:
         """Like `_choose`, for turns that are due whatever the policy would prefer."""
         seats = self._longest_waiting(np.flatnonzero(self.waiting), room.slots) if room.first is None else room.first
         return seats, self.held[seats]
+
+    def _buy(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        """Like `_choose`, among seats that have outbid a helper's price."""
+        return self._call(now, room)
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         """For a seat that has just had a turn, and whose reply goes on."""

@@ -61,7 +61,7 @@ class BatchPlanner:
         if not (cells or lender.has_guests or any(prefill.queue.waiting.values())):
             return None
         wanted, recovering = sum(cell.controller.ready(now) for cell in cells), prefill.recovering()
-        if queued and (recovering or wanted < cost.max_batch):
+        if queued and (recovering or wanted + lender.due < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
         if prefill.needed or lender.due or starts_at >= self._look_at:
@@ -98,7 +98,8 @@ class BatchPlanner:
         backlog_s += top_ups * cost.prefill_token_s
         due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s)[: len(cells)]
         owed = sum(map(len, due))
-        guests = self._due_guests(space.slots - slots - owed, owed, space)
+        bare = recovering or any(cell.deadlines.tight for cell in cells)
+        guests = self._guests(cells, space.slots - slots, owed, bare, space)
         top_ups += sum(job.prefill for job in _jobs_of(guests))
 
         kept = top_ups + slots + (owed if recovering else wanted)  # of the batch's tokens
@@ -107,17 +108,25 @@ class BatchPlanner:
             slots = 2 * texts
         spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []
-        bare = recovering or any(cell.deadlines.tight for cell in cells)
         self._most_drafted = 0 if bare else self._for_drafts(line, top_ups + sum(job.prefill for job in jobs))
         self._look_at = starts_at + LOOK_EVERY_S * (owed < cost.max_batch)
         return jobs, guests, due
 
-    def _due_guests(self, slots: int, owed: int, space: Space) -> list[Guests]:
-        """The first come first. A loan goes whole, and may be half of a batch, so the rest is kept for `owed` turns."""
+    def _guests(self, cells: list[CellScheduler], slots: int, owed: int, bare: bool, space: Space) -> list[Guests]:
+        """They share the slots with this server's riders who outbid the same price, and the first come first.
+
+        A loan goes whole, and may be half of a batch, so the rest is kept for the turns that are `owed`.
+        """
+        lender, waiting, own = self._lender, self._lender.due, 0
+        if lender.hosted and self._prefill.needed and not bare:
+            winners = (cell.controller.outbidding(space.now, lender.price) & cell.placement.ready for cell in cells)
+            own = sum(int(np.count_nonzero(seats)) for seats in winners)
+        share = max(ceil(slots * waiting / max(waiting + own, 1)), lender.overdue(space.now))
         kept = min(owed, space.slots // 2)
         space.slots, space.tokens = space.slots - kept, space.tokens - kept
-        guests = self._lender.take_due(slots, space)
+        guests = lender.take_due(min(slots - owed, share), space)
         space.slots, space.tokens = space.slots + kept, space.tokens + kept
+        lender.reprice(waiting + own, slots, waiting - lender.due, bare)
         return guests
 
     @property
@@ -176,7 +185,7 @@ class BatchPlanner:
             spare_s = min(spare_s, pace.unhurried_s(space.now))
         tokens = min(pace.chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
         jobs: list[Job] = []
-        sharing = may_host(pace.batch_s, pace.chunk_s)  # with longer batches, a failover has no slack to give prompts
+        sharing = may_host(pace.batch_s)  # with longer batches, a failover has no slack to give prompts
         for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:
                 jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space, sharing)

@@ -64,6 +64,8 @@ class Stock(Message):
     leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
     starting: Count = 0  # of `sessions`, those that are not yet admitted
     peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
+    batch_s: Seconds = 0.0  # of a full batch, with no drafts
+    price: Rate = 0.0  # of a slot, in tokens
 
 
 class Loan(Struct, array_like=True, gc=False):
@@ -75,9 +77,10 @@ class Loan(Struct, array_like=True, gc=False):
 
 class Borrow(Message):
     serial: int
-    offered_at: Seconds | None  # None for turns that are due, and need no offer
+    offered_at: Seconds | None  # None for turns that are due or have outbid the price, and need no offer
     loans: list[Loan]
     waited_s: float = 0.0  # the longest of their waits
+    bidding: bool = False  # they are not due yet
 
 
 class Lent(Message):
@@ -86,6 +89,7 @@ class Lent(Message):
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
     objections: dict[bytes, str] = {}  # by session, if it had the text and gave no token: why, unless it was only late
     spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
+    price: Rate = 0.0  # of a slot, as it is now
 
 
 AboutLending = Need | Offer | Borrow | Lent | Warm | Stock

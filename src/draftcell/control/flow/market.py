@@ -52,8 +52,9 @@ class Market:
         self._prefilling = 0.0  # the part of the verifier's time
         self._hurry = 0.0  # the tokens a second that phones lose by sitting in batches
         self._last_at = self._settled_at = -np.inf
-        self._cutoffs = self._elapsed_s = 0.0
-        self._batches = self._home_batches = self._slots = self._home_slots = 0
+        self._cutoffs = self._elapsed_s = self._batches = 0.0
+        self._home_batches = self._slots = self._home_slots = self._bought = 0
+        self._away = 0.0  # the part of its slots that it buys on helpers
         self._derive()
 
     def terms(self) -> Terms:
@@ -75,13 +76,21 @@ class Market:
         """The primary is short of time."""
         return self.message_price > DEAREST_MESSAGE / 2
 
-    def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
-        self._cutoffs += min(cutoff, self.slot_price + LARGEST_RISE)
+    def bought(self, now: float, slots: int, price: float) -> None:
+        """On a helper. Plans follow the mean price of the verifiers that the cell uses."""
+        self._bought += slots
+        self._count(now, slots, price, slots / self._cost.max_batch)
+
+    def _count(self, now: float, slots: int, cutoff: float, batches: float) -> None:
+        self._cutoffs += batches * min(cutoff, self.slot_price + LARGEST_RISE)
         if now > self._last_at + LONGEST_WAIT_S:
             self._settled_at = now - self.beat_s  # time with nothing to do says nothing about the supply
         self._last_at = now
-        self._batches += 1
+        self._batches += batches
         self._slots += slots
+
+    def picked(self, now: float, slots: int, cutoff: float, home: bool) -> None:
+        self._count(now, slots, cutoff, 1)
         if home:
             self.beat_s += 0.1 * (min(now - self.picked_at, 4 * self.turn_s) - self.beat_s)
             self.picked_at = now
@@ -122,15 +131,17 @@ class Market:
         self.slot_price = min(self.slot_price + step, DEAREST_SLOT)
         self.lending = self._batches > self._home_batches
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
-        # A second of the verifier is worth the slots that it could have held, and the phones' time.
-        worth = (self.slot_price + free) * self._size + self._hurry * self.turn_s
-        second_price = worth / cost.predict(round(self._size), 0)
+        self._away += SMOOTHING * (self._bought / self._slots - self._away)
+        # A second of the verifier is worth the slots that it could have held, and the phones' time. Guests count too.
+        worth = (self.slot_price + free) * self._size + self._hurry * (1 - self._away) * self.turn_s
+        size = max(min(self._size + cost.guests, cost.max_batch), self._size)
+        second_price = worth * (size / self._size) / cost.predict(round(size), 0)
         self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.token_price = max(self.check_price, self._token_cutoff)
         self.least_price = min(second_price * cost.per_sequence_s - free, self.slot_price)
         self._price_messages(elapsed_s)
-        self._cutoffs = 0.0
-        self._batches = self._home_batches = self._slots = self._home_slots = 0
+        self._cutoffs = self._batches = 0.0
+        self._home_batches = self._slots = self._home_slots = self._bought = 0
         self._derive()
 
     def _price_messages(self, elapsed_s: float) -> None:

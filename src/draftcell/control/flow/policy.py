@@ -12,7 +12,7 @@ import numpy as np
 
 from draftcell.control.base import OWN_VERIFIER, PLAN_EVERY_S, Controller, Outcome, Room
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
-from draftcell.control.estimates.crowd import FLOOR, Floats, Ints, fill_uplink
+from draftcell.control.estimates.crowd import FLOOR, Flags, Floats, Ints, fill_uplink
 from draftcell.control.flow.auction import SURE, Auction
 from draftcell.control.flow.bidder import STOPPED_S, Bidder
 from draftcell.control.flow.grants import Grants
@@ -28,9 +28,7 @@ STEADY = 0.04  # the most that the slot price moves between plans, and the most 
 SHARE_SMOOTHING = 0.15
 SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # so that even a failed loan seldom eats into the reserve
-MOVE_PRICE = 0.5  # tokens for moving a session to another verifier that has a cache, which must catch up
 FEW_SEATS = 4  # are planned for at once, since two plans at the usual pace would take half of a short reply
-NO_VERIFIER = -1
 SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, which varies
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
 
@@ -52,7 +50,6 @@ class Flow(Controller):
         self._picked = np.zeros((MAX_SEATS, 2))  # when, and in which batch
         self._batch = 0  # the one whose outcomes are being taken
         self._useful = np.zeros(MAX_SEATS, np.int64)
-        self._verifier = np.zeros(MAX_SEATS, np.int64)
 
     def seat(self, seat: int, phone: str, now: float) -> None:
         super().seat(seat, phone, now)
@@ -87,6 +84,9 @@ class Flow(Controller):
             return min(count, self.cost.max_batch - 1)
         return count
 
+    def outbidding(self, now: float, prices: Floats | float) -> Flags:
+        return self.waiting & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
+
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
 
@@ -101,17 +101,15 @@ class Flow(Controller):
 
     def _choose(self, now: float, room: Room) -> tuple[Ints, Ints]:
         market, auction, home = self.market, self._auction, room.verifier == OWN_VERIFIER
-        rank = bids = auction.bids(now, market.slot_price)
+        bids = auction.bids(now, market.slot_price)
         if room.seats is not None:
             bids[~room.seats] = -np.inf
         if room.first is not None:
             bids[room.first] = np.inf
         if not home:
             bids[self.served_at < now - min(LEND_WITHIN_S, room.most_waited_s)] = -np.inf
-        if room.seats is not None and (market.lending or not home):
-            rank = bids - MOVE_PRICE * ((self._verifier != room.verifier) & (self._verifier != NO_VERIFIER))
         slots = min(room.slots, MAX_SEATS)
-        seats = rank.argpartition(-slots)[MAX_SEATS - slots :]
+        seats = bids.argpartition(-slots)[MAX_SEATS - slots :]
         if (cutoff := float(bids[seats].min(initial=np.inf))) <= market.least_price:
             cutoff = market.least_price
             seats = seats[bids[seats] > (cutoff if cutoff > FREE_SLOT else -np.inf)]
@@ -119,15 +117,21 @@ class Flow(Controller):
             cutoff = market.least_price if np.count_nonzero(self.waiting) <= slots else market.slot_price
         if len(seats):
             market.picked(now, len(seats), cutoff, home)
-        return self._taken(now, seats, room)
+        return self._taken(now, seats)
+
+    def _buy(self, now: float, room: Room) -> tuple[Ints, Ints]:
+        seats = np.flatnonzero(self.waiting)
+        if len(seats) > room.slots:
+            seats = seats[self._auction.bids(now, self.market.slot_price)[seats].argsort()[-room.slots :]]
+        self.market.bought(now, len(seats), room.price or 0.0)
+        return self._taken(now, seats)
 
     def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
-        return self._taken(now, super()._call(now, room)[0], room)
+        return self._taken(now, super()._call(now, room)[0])
 
-    def _taken(self, now: float, seats: Ints, room: Room) -> tuple[Ints, Ints]:
+    def _taken(self, now: float, seats: Ints) -> tuple[Ints, Ints]:
         self._auction.withdraw(seats.tolist())
         self._picked[seats] = now, self.market.batches
-        self._verifier[seats] = room.verifier
         return seats, np.minimum(self.held[seats], self._useful[seats])
 
     def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
@@ -152,7 +156,6 @@ class Flow(Controller):
     def _first_order(self, seat: int, now: float, resumed: bool) -> Order:
         if resumed:
             self._auction.win_from(seat, self.served_at[seat])
-        self._verifier[seat] = NO_VERIFIER
         self.bidders[seat].started(now)
         return self._order(seat, now, 0, int(self.remaining[seat]))
 

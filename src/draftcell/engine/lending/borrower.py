@@ -1,12 +1,13 @@
 """Having a cell's turns checked on other servers. This primary stays the only one that commits.
 
-A packed cell takes the slots that quiet neighbours offer. A session whose text is cached only on a helper is sent
-there when its turn is due, whether or not that helper has room to spare. A loan that is not answered costs a turn the
-reserve at most, or twice that if no other verifier could have given it.
+A session that a helper hosts is sent there when it outbids that verifier's price, or else when its turn is due. With
+no caches no session has a host, and a packed cell takes the slots that quiet neighbours offer.
+
+A loan that is not answered costs a turn the reserve at most, or twice that if no other verifier could give it.
 """
 
+from collections import Counter
 from dataclasses import dataclass
-from heapq import nlargest
 from math import inf
 
 import numpy as np
@@ -28,7 +29,6 @@ from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owner
 
-MOST_ASKED = 2  # hosts besides the neighbours, since offers cost the primary as much as a verifier of its own
 LACKING = Verdict([], Finish.NOT_YET)
 
 
@@ -82,9 +82,7 @@ class Borrower:
                 lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + HEARTBEAT_S)
         if now >= self._ask_at:
             self._ask_at = now + REFRESH_EVERY_S
-            hosts = (helper for helper in self._helpers.up() if helper.sessions and helper.stock.sessions < max_batch)
-            fullest = nlargest(MOST_ASKED, hosts, key=lambda helper: helper.sessions)
-            self._asked = list(dict.fromkeys(neighbours + [helper.name for helper in fullest]))
+            self._asked = [] if self._scheduler.placement.prefill.needed else neighbours
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
@@ -95,25 +93,22 @@ class Borrower:
                 self._lend(helper, Room(turns, helper.number, 0, self._overflow.seats.get(helper), due=True), now)
         elif placement.texts and placement.hosted.any():
             self._send_due(most, now)
+            if not self._scheduler.deadlines.outgrown:
+                self._send_winners(now)
 
     def offered(self, lender: str, offer: Offer, now: float) -> None:
         shunned = now < self._shunned_until.get(lender, 0.0) or offer.within_s > RESERVE_S
         if shunned or lender not in self._asked or not self._scheduler.ready(now):
             return
-        helper = self._helpers.named(lender)
-        helper.offered_at, helper.offered_slots = now, offer.slots
-        placement = self._scheduler.placement
-        cached = helper.lendable | placement.hosted_on(helper) if placement.prefill.needed else None
-        room, prefill = Room(offer.slots, helper.number, offer.drafted_tokens, cached), placement.prefill
-        if cached is not None and self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
-            after_s, _ = hosting(prefill.pace.batch_s, prefill.pace.chunk_s)
-            room.seats, room.drafted_tokens = cached & (self._scheduler.controller.waits_s(now) > after_s), 0
-        noticing_s = _patience_s(offer) + TICK_S
-        room.most_waited_s = most_waited_s(noticing_s, prefill.pace.batch_s, prefill.pace.chunk_s * prefill.needed)
+        helper, pace = self._helpers.named(lender), self._scheduler.placement.prefill.pace
+        room = Room(offer.slots, helper.number, offer.drafted_tokens)
+        room.most_waited_s = most_waited_s(_patience_s(offer) + TICK_S, pace.batch_s, 0.0)
         self._lend(helper, room, now, offer)
 
     def lent(self, lent: Lent) -> None:
         if (out := self._out.get(lent.serial)) is not None:
+            if out.lender.up:
+                out.lender.stock.price = lent.price
             self._settle(lent.serial, believed(out.hashes, lent), lent.objections)
 
     def _send_passed_on(self, most: int, now: float) -> None:
@@ -142,8 +137,26 @@ class Borrower:
             for _ in range(0, int(np.count_nonzero(seats)) * helper.up, most):
                 self._lend(helper, room, now)
 
+    def _send_winners(self, now: float) -> None:
+        """While a helper has a loan, the next waits until it is full. So the busier the pool, the fewer the messages."""
+        placement, helpers = self._scheduler.placement, self._helpers.numbered
+        prices = np.array([0.0, *(helper.stock.price for helper in helpers.values())])
+        winners = placement.hosted & self._scheduler.controller.outbidding(now, prices[placement.host])
+        counts, lent = np.bincount(placement.host[winners]).tolist(), Counter[int]()
+        for out in self._out.values():
+            lent[out.lender.number] += len(out.turns)
+        for number, count in enumerate(counts):
+            if not (count and (helper := helpers[number]).up):
+                continue
+            stock, seats = helper.stock, winners & (placement.host == number)
+            size = max(round(stock.turns_s * stock.batch_s) // 2, 1)
+            enough = stock.turns_s * (2 * stock.batch_s + helper.round_trip_s + TICK_S)  # to keep its verifier busy
+            while count >= (size if lent[number] else 1) and lent[number] < enough:
+                self._lend(helper, Room(size, number, NO_LIMIT, seats, price=stock.price), now)
+                count, lent[number] = count - size, lent[number] + size
+
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
-        waits_s = self._scheduler.deadlines.counted_s(now) if room.due else None
+        waits_s = self._scheduler.deadlines.counted_s(now) if offer is None else None
         if barred := self._scheduler.placement.barred(helper):
             room.seats = np.ones(MAX_SEATS, dtype=bool) if room.seats is None else room.seats.copy()
             room.seats[barred] = False
@@ -156,9 +169,10 @@ class Borrower:
             for _, job in turns if self._helpers.on_trial else ():
                 self._scheduler.placement.sent(job.session, helper)
             hashes = [loan.excerpt.whole for loan in loans]
-            self._out[self._serial] = Out(helper, turns, hashes, now, now + _patience_s(offer), room.due)
+            self._out[self._serial] = Out(helper, turns, hashes, now, now + _patience_s(offer), offer is None)
             offered_at = offer.sent_at if offer else None
-            self._context.send(helper.name, Borrow(self._context.cell, self._serial, offered_at, loans, waited_s))
+            borrow = Borrow(self._context.cell, self._serial, offered_at, loans, waited_s, room.price is not None)
+            self._context.send(helper.name, borrow)
 
     def _settle(self, serial: int, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left

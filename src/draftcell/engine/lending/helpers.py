@@ -36,6 +36,11 @@ def pool(servers: list[str], home: str) -> list[str]:
     return list(dict.fromkeys(servers[(at + step) % len(servers)] for step in nearest))[:POOL]
 
 
+def turn_s(stock: Stock, sessions: int) -> float:
+    """What a verifier is compared by: a batch, after one turn for each of its sessions at its measured speed."""
+    return stock.batch_s + sessions / max(stock.turns_s, 1)
+
+
 class Helper:
     """Owns what one other server has been sent, and what it last said that it holds. Arrays go by seat."""
 
@@ -46,16 +51,15 @@ class Helper:
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
         self.ordered = np.full(MAX_SEATS, NOTHING)  # the reply's length as it is in its queue
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
-        self.lendable = np.zeros(MAX_SEATS, dtype=bool)  # may take the slots that it offers, whoever their host is
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
         self.claim = 0  # the cache that the cell counts on there
         self.sessions = 0  # of the cell, that it checks
         self.most_sessions: int | None = None  # of all cells, with which it would still prefill this one in time
-        self.offered_at = self.polled_at = self.poll_at = -inf
+        self.polled_at = self.poll_at = -inf
         self.awaited_until = -inf  # for its first answer
-        self.offered_slots = 0
+        self.round_trip_s = 0.0
         self.poll = 0  # the one that awaits an answer
         self.silent_s = 0.0
         self.known: dict[int, tuple[bytes, int]] = {}  # the session, and the length of the reply that it has
@@ -71,13 +75,18 @@ class Helper:
 
     @property
     def idle(self) -> bool:
-        """It has no riders, and is not filling its batches with this cell's turns."""
-        return self.stock.idle and self.offered_at < self.polled_at - LATE_S
+        """It has no riders, and checks none of this cell's."""
+        return self.stock.idle and not self.sessions
 
     @property
     def round_s(self) -> float:
         """For one turn each, of the admitted sessions that it checks."""
         return (self.stock.sessions - self.stock.starting + self.sessions) / max(self.stock.turns_s, 1)
+
+    @property
+    def turn_s(self) -> float:
+        """As `turn_s`, for a guest. Its loan also takes a round trip, and waits for others to go with it."""
+        return turn_s(self.stock, self.stock.sessions + self.sessions) + self.stock.batch_s + self.round_trip_s
 
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
@@ -94,7 +103,7 @@ class Helper:
         self.clear(seat)
 
     def clear(self, seat: int) -> None:
-        self.warm[seat], self.rank[seat], self.lendable[seat] = NOTHING, Rank.NONE, False
+        self.warm[seat], self.rank[seat] = NOTHING, Rank.NONE
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 
@@ -180,6 +189,7 @@ class Helpers:
             return None
         self.changed |= helper.up != (stock.tokens_s > 0)
         helper.take_stock(stock, seats)
+        helper.round_trip_s = self._context.round_trip_s(name)
         rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
         calm_s = len(self._followed) / CALM_POLLS_S if rank == Rank.NONE and helper.up else 0.0
         every_s = QUICK_POLL_S if rank <= Rank.NEW else max(calm_s, REFRESH_EVERY_S)

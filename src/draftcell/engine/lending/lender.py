@@ -17,6 +17,7 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, Verifier
 from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
+from draftcell.engine.lending.price import DEAREST, next_price
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
@@ -31,6 +32,7 @@ from draftcell.sessions.session import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
 LEAVE_WITHIN_S = 14.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
+GUEST_SMOOTHING = 0.05
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 
@@ -44,6 +46,7 @@ class Guests:
     loans: list[tuple[CachedText, Job] | None]
     until: float
     due_at: float = inf
+    wanted_at: float = inf
 
 
 class Lender:
@@ -65,6 +68,7 @@ class Lender:
         self._clock = clock
         self._send = send
         self._leave_by = inf
+        self._price, self._priced_until, self._closed = 0.0, -inf, False
         # Loans pile up only before a verifier that has hung, and their primaries soon give up on them.
         self._offered = deque[Guests](maxlen=2 * MOST_WAITING_BATCHES)  # for spare slots
         self._due = deque[Guests](maxlen=MAX_SEATS)  # whose text is cached only here
@@ -73,15 +77,32 @@ class Lender:
     def due(self) -> int:
         return sum(len(group.loans) for group in self._due)
 
+    def overdue(self, now: float) -> int:
+        return sum(len(group.loans) for group in self._due if group.wanted_at <= now)
+
     @property
     def hosted(self) -> int:
         """The sessions that other cells count on this verifier to check."""
         return sum(guest.sessions for guest in self.texts.cells.values())
 
+    @property
+    def price(self) -> float:
+        """Of a slot. It lapses on a verifier that has fallen idle."""
+        return 0.0 if self._clock.time() > self._priced_until else DEAREST if self._closed else self._price
+
+    def reprice(self, winners: int, slots: int, guests: int, closed: bool) -> None:
+        """At each batch. A verifier is `closed` while it gives only the turns that are due."""
+        now = self._clock.time()
+        self._cost.guests += GUEST_SMOOTHING * (guests - self._cost.guests)
+        if not closed:
+            self._price = next_price(self._price * (now <= self._priced_until), winners, slots)
+        self._priced_until, self._closed = now + RESERVE_S, closed
+
     def left_s(self, now: float) -> tuple[Ints, Floats]:
-        """Like `Deadlines.left_s`, for the guests that are due. They want their turns at once."""
-        left_s = np.repeat([group.due_at - now for group in self._due], [len(group.loans) for group in self._due])
-        return np.arange(len(left_s)), np.array([left_s - RESERVE_S, left_s, left_s])
+        """Like `Deadlines.left_s`, for the guests. Those that were sent because they are due want turns at once."""
+        times = np.array([(group.wanted_at, group.due_at, group.due_at) for group in self._due])
+        left_s = times.repeat([len(group.loans) for group in self._due], axis=0) - now
+        return np.arange(len(left_s)), left_s.T
 
     @property
     def has_guests(self) -> bool:
@@ -105,7 +126,7 @@ class Lender:
         )
         stock.sessions = every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
-        stock.peak = prefill.budget.peak
+        stock.peak, stock.batch_s, stock.price = prefill.budget.peak, self._cost.batch_s(), self.price
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:
@@ -127,7 +148,8 @@ class Lender:
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
         if borrow.offered_at is None:
             due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s
-            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, now + LONGEST_WAIT_S, due_at))
+            times = now + LONGEST_WAIT_S, due_at, due_at if borrow.bidding else due_at - RESERVE_S
+            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, *times))
         else:
             self.offers.taken(server, borrow.cell, borrow.offered_at, len(loans))
             until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
@@ -156,7 +178,7 @@ class Lender:
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         for group in guests:
-            lent = Lent(group.cell, group.serial, [], [])
+            lent = Lent(group.cell, group.serial, [], [], price=self.price)
             for loan in group.loans:
                 if loan is None:
                     lent.verdicts.append(([], Finish.NOT_YET))

@@ -12,6 +12,11 @@ LEAST_CHUNK, MOST_CHUNK = 0.09, 0.3  # of the longest wait
 TOP_UP_PART = 0.25  # of a batch's time, that one check may spend on prefill
 
 
+def chunk_s(batch_s: float) -> float:
+    """The most prefill in one batch, on a verifier whose full batches take so long without it."""
+    return min(max(LEAST_CHUNK * LONGEST_WAIT_S, CHUNK_BATCHES * batch_s), MOST_CHUNK * LONGEST_WAIT_S)
+
+
 class PrefillPace:
     """Owns the sizes of prefill chunks, as tokens.
 
@@ -31,7 +36,7 @@ class PrefillPace:
 
     @property
     def chunk_s(self) -> float:
-        return min(max(LEAST_CHUNK * LONGEST_WAIT_S, CHUNK_BATCHES * self.batch_s), MOST_CHUNK * LONGEST_WAIT_S)
+        return chunk_s(self.batch_s)
 
     @property
     def slot_tokens(self) -> float:

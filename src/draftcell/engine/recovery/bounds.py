@@ -5,6 +5,7 @@ import numpy as np
 from draftcell.control.estimates.budget import most_prefill_s
 from draftcell.control.estimates.crowd import Floats
 from draftcell.engine.lending.overflow import ROUND_S
+from draftcell.engine.prefill.pace import chunk_s
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
@@ -30,9 +31,9 @@ def _hosting_s(batch_s: float, chunk_s: float) -> float:
     return most_prefill_s(2 * (batch_s + chunk_s), LATE_S + HEARTBEAT_S, batch_s, chunk_s)
 
 
-def may_host(batch_s: float, chunk_s: float) -> bool:
+def may_host(batch_s: float) -> bool:
     """If not, a helper checks a session alone only because the session's own verifier is lost, leaving or full."""
-    return _hosting_s(batch_s, chunk_s) >= LEAST_HOSTING_S
+    return _hosting_s(batch_s, chunk_s(batch_s)) >= LEAST_HOSTING_S
 
 
 def hosting(batch_s: float, chunk_s: float, round_s: float = 0.0) -> tuple[float, float]:

@@ -48,10 +48,10 @@ class Copies:
         self._order(rows, chosen := best[(gaps[best].cumsum() - gaps[best] < tokens) & (gaps[best] > 0)], rank)
         return float(gaps[chosen].sum())
 
-    def spare_each(self, holders: Ints, rows: Flags, seconds: float) -> Floats:
+    def spare_each(self, holders: Ints, rows: Flags, seconds: float) -> None:
         """No verifier may be the only holder of more than the other rows can prefill in that time.
 
-        `holders` has each text's row, or NOWHERE for one that they would share. Returns how full each one's part is.
+        `holders` has each text's row, or NOWHERE for one that they would share.
         """
         holdings, held = self._holdings, np.flatnonzero(holders != NOWHERE)
         rates = holdings.rates * rows
@@ -65,7 +65,6 @@ class Copies:
             self.cover(rows & (np.arange(len(rows)) != row), holders == row, seconds, shared[row])
         worth_a_slot = holdings.cold > self._placement.prefill.pace.top_up  # less is prefilled with a check
         self.hasten(rows, self._exposed(holders * holdings.admitted, rows) & worth_a_slot)
-        return parts
 
     def release(self, rows: Flags, copies: int) -> None:
         """Free crowded caches of texts that so many others have more of. Every handover leaves such copies."""

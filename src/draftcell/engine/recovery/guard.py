@@ -10,8 +10,9 @@ from itertools import compress
 from math import ceil, inf
 
 import numpy as np
+from msgspec.structs import replace
 
-from draftcell.control.estimates.crowd import Flags, Floats
+from draftcell.control.estimates.crowd import Floats
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.lender import LEAVE_WITHIN_S
 from draftcell.engine.lending.overflow import Overflow
@@ -25,6 +26,7 @@ from draftcell.engine.recovery.bounds import (
     MOVE_S,
     OUTRUN,
     hosting,
+    may_host,
     most_cold_s,
     most_peak,
     recoverable,
@@ -52,7 +54,6 @@ class Surroundings:
     standbys: list[str]
     lenders: list[str]  # the servers that may check its sessions, if any
     homes: list[str]  # of the other cells
-    at_home: bool
     others_s: list[float]  # the recoveries of the other cells that this server leads, which would be lost with it
     own: Stock  # this server's verifier
     running: int  # of the cell's sessions
@@ -217,7 +218,8 @@ class RecoveryGuard:
             placement.prefill.budget.refresh(now)
         around = self._surroundings()
         elapsed_s, self._reviewed_at = min(now - self._reviewed_at, REFRESH_EVERY_S), now
-        placement.most_at_home = around.most_sessions - (around.own.sessions - placement.at_home)
+        placement.own = replace(around.own, sessions=around.own.sessions - placement.at_home)
+        placement.most_at_home = around.most_sessions - placement.own.sessions
         counts = np.bincount(placement.host[placement.host > 0], minlength=len(helpers.all) + 1)
         hosts = [helper.name for helper in helpers.all.values() if counts[helper.number]]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)
@@ -243,35 +245,28 @@ class RecoveryGuard:
         self._limit_growth(survivable, float(gained.sum()), elapsed_s)
         copies = Copies(placement, holdings, self._life_s(holdings, gained, elapsed_s), now)
         staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
-        parts = np.zeros(len(staying))
         self._drain(copies, now, elapsed_s)
         if holdings.host.any() and staying.any():
             holders = np.where(holdings.leaving[holdings.host], 0, holdings.host)
             round_s = max((holdings.helpers[row - 1].round_s for row in set(holders[holders > 0].tolist())), default=0)
-            parts = copies.spare_each(holders, staying, AIM * hosting(pace.batch_s, pace.chunk_s, round_s)[1])
+            copies.spare_each(holders, staying, AIM * hosting(pace.batch_s, pace.chunk_s, round_s)[1])
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around)
-        self._invite(staying & (parts < 1) & (holdings.overload_s() == 0), around, now)
+        self._invite(now)
 
-    def _invite(self, rows: Flags, around: Surroundings, now: float) -> None:
-        """These helpers may take on more sessions, through slots that they offer or as new ones start.
-
-        An inherited cell's new sessions even out the pool, and so start at its home once that is back.
-        """
+    def _invite(self, now: float) -> None:
+        """A helper may take new sessions if it has turns for them, and another verifier could make up for its loss."""
         holdings, placement = self._holdings, self._placement
+        rows = holdings.staying & (holdings.overload_s() == 0)
         sessions = np.bincount(holdings.host, minlength=len(rows)).tolist()
-        most = inf if holdings.leaving[0] else 0 if around.at_home else around.own.sessions - self._full()
-        placement.emptiest, willing = [], placement.may_host or holdings.leaving[0]
+        stocks = placement.own, *(helper.stock for helper in holdings.helpers)
+        quick = holdings.staying & [may_host(stock.batch_s) for stock in stocks]
+        rows &= holdings.leaving[0] | (quick & (quick.sum() > 1))
+        placement.invited = list(compress(holdings.helpers, rows[1:]))
         for row, helper in enumerate(holdings.helpers, start=1):
             if helper.sessions and not sessions[row]:
                 helper.poll_at = now  # it may be waiting to stop
-            helper.sessions, helper.lendable[:] = sessions[row], False
-            slots = helper.offered_slots * (now < helper.offered_at + PROMISED_WAIT_S)
-            if rows[row] and slots and holdings.room[row] > placement.prefill.budget.kept:
-                helper.lendable[holdings.seats] = holdings.cold[row] <= placement.prefill.pace.top_up
-            wanted = helper.sessions < FULL_BATCHES * slots and around.own.sessions > self._full()
-            if rows[row] and willing and (wanted or helper.stock.sessions + helper.sessions < most):
-                placement.emptiest.append(helper)
+            helper.sessions = sessions[row]
 
     def _assess(self, holdings: Holdings, around: Surroundings, now: float) -> None:
         placement, peak = self._placement, self._placement.prefill.budget.peak
@@ -315,7 +310,7 @@ class RecoveryGuard:
 
     def _limit_turns(self, holdings: Holdings, around: Surroundings, survivable: bool, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
-        spent = self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
+        placement, spent = self._placement, self.recovery_s * (1 - GROWTH) / max(self.most_s, MOVE_S)
         most = self._heirs.most_sessions(spent) if survivable else {}
         for row, helper in enumerate(holdings.helpers, start=1):
             helper.most_sessions = most.get(row)
@@ -324,7 +319,7 @@ class RecoveryGuard:
         most_here = min(self._placement.prefill.budget.most_sessions(now), around.most_sessions)
         self._may_start = 0 if recovering else most_here - holdings.running[0]
         self._started = self._placement.prefill.budget.started
-        turns = (self._may_start >= 1 and not self._lagging()) or self._placement.emptiest
+        turns = (self._may_start >= 1 and not self._lagging()) or any(map(placement.quicker, placement.invited))
         if (turns and self._heirs.seconds(0) + self._others_s <= self.most_s) or self._open_at == inf:
             self._open_at = now
 
@@ -390,7 +385,8 @@ class RecoveryGuard:
             copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
         if holdings.staying[0] and (empty := self._full() - around.own.sessions) > 0:
             leaving = holdings.leaving[holdings.host]  # these must move anyway, so no other text is prefilled for this
-            away = np.flatnonzero(leaving if leaving.any() else holdings.host > 0)
+            slower = np.array([False, *(not self._placement.quicker(helper) for helper in holdings.helpers)])
+            away = np.flatnonzero(leaving if leaving.any() else slower[holdings.host])
             cheapest = away[np.argsort(holdings.planned[0, away] / (1 + holdings.to_come[away]))[:empty]]
             before = holdings.planned[holdings.staying].min(axis=0)
             copies.some(rows == 0, np.isin(np.arange(len(holdings.seats)), cheapest), inf)

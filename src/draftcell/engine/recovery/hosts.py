@@ -32,6 +32,9 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     passed_on = placement.passed_on()[seats]
     copied = (host != 0) & (cold[0] <= little) & ~passed_on
     for column in np.flatnonzero(copied & ~holdings.leaving[0]).tolist():
+        if (row := host[column]) > 0 and holdings.staying[row] and placement.quicker(holdings.helpers[row - 1]):
+            if holdings.helpers[row - 1] in placement.invited:
+                continue
         if placement.at_home < placement.most_at_home and placement.nearly_home(int(seats[column])):
             placement.assign(int(seats[column]), None)
             host[column] = 0

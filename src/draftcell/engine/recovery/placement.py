@@ -13,11 +13,11 @@ import numpy as np
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.guests import MOST_TEXTS
-from draftcell.engine.lending.helpers import Helper, Helpers
+from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers, turn_s
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
-from draftcell.engine.recovery.bounds import hosting, may_host
+from draftcell.engine.recovery.bounds import hosting
 from draftcell.models.base import NO_LIMIT, Job
 from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
@@ -56,7 +56,8 @@ class Placement:
         self.unserved = np.zeros(MAX_SEATS, dtype=bool)  # has had no turn there yet
         self.unadmitted = np.zeros(MAX_SEATS, dtype=bool)
         self.homeless = False  # some text has no host
-        self.emptiest: list[Helper] = []  # where new sessions may start, if not only at home
+        self.invited: list[Helper] = []  # where new sessions may start, besides at home
+        self.own = NO_STOCK  # this verifier, whose `sessions` are those of other cells
         self.cached_at: dict[bytes, tuple[str, float]] = {}  # of riders who are moving in: where, and as of when
         self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
@@ -85,10 +86,6 @@ class Placement:
     def starting(self) -> int:
         """Of the texts at home, those of sessions that are not yet admitted."""
         return int(np.count_nonzero(self.unadmitted & (self.host == HOME)))
-
-    @property
-    def may_host(self) -> bool:
-        return may_host(self.prefill.pace.batch_s, self.prefill.pace.chunk_s)
 
     @property
     def with_checks(self) -> int:
@@ -142,11 +139,16 @@ class Placement:
     def destination(self, text: CachedText) -> Helper | None:
         """Where a new session should start. None stands for home, as for a text too long to be only on one helper."""
         pace = self.prefill.pace
-        if not self.emptiest or text.entry.tokens > pace.tokens(hosting(pace.batch_s, pace.chunk_s)[1] / 2):
+        if not self.invited or text.entry.tokens > pace.tokens(hosting(pace.batch_s, pace.chunk_s)[1] / 2):
             return None
         needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
-        roomy = (helper for helper in self.emptiest if helper.stock.room >= needed)
-        return min(roomy, key=lambda helper: helper.stock.sessions + helper.sessions, default=None)
+        roomy = (helper for helper in self.invited if helper.stock.room >= needed)
+        best = min(roomy, key=lambda helper: helper.turn_s, default=None)
+        return best if best is not None and self.quicker(best) else None
+
+    def quicker(self, helper: Helper) -> bool:
+        """A session would have its turns sooner there than at home."""
+        return self.own.leaving or helper.turn_s < turn_s(self.own, self.own.sessions + self.at_home)
 
     def find_refuge(self, text: CachedText, checkers: list[Helper]) -> bool:
         """For a session that is about to resume, and has no room at home. A verifier that checks it still has room."""
@@ -367,17 +369,11 @@ class Placement:
         return [seats[key] for key in keys]
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
-        """The helper made these seats' newest tokens, so it becomes the host of any whose host is now far behind."""
+        """The helper made these seats' newest tokens."""
         for seat in filter(self.texts.__contains__, seats):
-            length = helper.warm[seat] = len(self.texts[seat].tokens)
-            if (number := self.host[seat]) == helper.number:
-                continue
-            host = self._helpers.numbered.get(number)
-            if number == HOME and (self.nearly_home(seat) or not self.may_host):
+            helper.warm[seat] = len(self.texts[seat].tokens)
+            if self.host[seat] == HOME:  # it came home during that turn, and now lacks them
                 self.bring_home(seat)
-            elif host is None or (self.hosted[seat] and length - host.warm[seat] > self.prefill.pace.top_up):
-                self._send_away(seat, helper.number)
-                self.hosted[seat] = True
         self.unserved[seats] = False
 
     def _rank(self, seat: int) -> Rank:
