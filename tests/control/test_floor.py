@@ -23,15 +23,16 @@ def test_the_floor_rises_as_far_as_is_cheap(rate, loss, least, most):
 def settled(slots_s, loss, **settings):
     floor = RateFloor(ControlSettings(**settings), padded=False)
     for _ in range(40):
-        floor.review(np.ones(100), np.full(100, 2.0), np.full(100, loss), slots_s, 1.0, 0.5)
+        floor.review(np.ones(100), np.full(100, 2.0), np.full(100, loss), slots_s, 1.0, 0.5, slots_s / 100)
     return floor
 
 
 @pytest.mark.parametrize(
     ("slots_s", "loss", "named", "tokens_s"),
     [
-        (1000, 0, None, 5),
-        (1000, 1e4, None, 2),
+        (300, 0, None, 5),
+        (300, 1e4, None, 2),
+        (1000, 1e4, None, 6),
         (1000, 0, 1, 1),
         (1000, 1e4, 8, 8),
         (100, 0, 8, 1.7),

@@ -161,6 +161,7 @@ class Cell:
             waiting_for = "" if self.serving else primary.waiting_for(standbys)
         elif replica.role.in_step and not replica.spare:
             role = "standby" if record and self.context.me.name in record.names else "reserve"
+        median, slowest = service.riders_tokens_s() if service else (None, None)
         return CellStatus(
             cell=self.settings.id,
             role=role,
@@ -176,6 +177,8 @@ class Cell:
             awaited=replica.awaited,
             missing=list(service.primary.doubt.missing) if service else [],
             waiting_sessions=service.primary.doubt.waiting if service else 0,
+            median_tokens_s=median,
+            slowest_5_percent_tokens_s=slowest,
         )
 
     def stored(self, session: Session) -> StoredSession:

@@ -189,6 +189,13 @@ class Service:
         (first_at, first), now = self._counts[0], self._context.clock.time()
         return (self.scheduler.meter.tokens - first) / (now - first_at) if now > first_at else 0.0
 
+    def riders_tokens_s(self) -> tuple[float, float] | tuple[None, None]:
+        """The median rate of the replies under way, and that of the slowest 5%."""
+        seats = self.scheduler.seats.by_number.items()
+        lengths = {number: len(seat.session.tokens) for number, seat in seats if seat.running and seat.session}
+        rates = sorted(self.scheduler.meter.rates(lengths, self._context.clock.time()))
+        return (round(median(rates), 1), round(rates[len(rates) // 20], 1)) if rates else (None, None)
+
     def relayed(self) -> dict[str, str]:
         """The phones whose replies go through a standby, each with that standby."""
         links = (seat.connection for seat in self.scheduler.seats.by_number.values() if seat.running)

@@ -25,7 +25,7 @@ def status(
     json: Annotated[bool, Parameter(negative=())] = False,
     timeout_s: Seconds = STATUS_WITHIN_S,
 ) -> None:
-    """Show what is wrong, and then every cell's primary, standbys, phones, goodput and rate floor.
+    """Show what is wrong, and then every cell's primary, standbys, phones, goodput and riders' rates.
 
     Exits with 1 if a cell is not being served, and otherwise with 3 if a server is down or still catching up.
 
@@ -60,11 +60,11 @@ def _show(seen: Overview) -> None:
     console = Console(markup=False, highlight=False, emoji=False, width=None if sys.stdout.isatty() else PIPED_COLUMNS)
     if seen.causes:
         console.print(*seen.causes, "", sep="\n", style="yellow", soft_wrap=True)
-    numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s", "floor")]
+    numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s", "median", "slowest 5%")]
     table = Table("cell", "primary", "standbys", *numbers, "state", box=None, pad_edge=False)
     for cell in seen.cells:
-        floor = "-" if cell.floor_tokens_s is None else f"{cell.floor_tokens_s:.1f}"
-        figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", floor)
+        rates = ("-" if r is None else f"{r:.1f}" for r in (cell.median_tokens_s, cell.slowest_5_percent_tokens_s))
+        figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", *rates)
         style = "red" if not cell.serving else None if cell.state == "serving" else "yellow"
         table.add_row(
             str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, cell.state, style=style

@@ -3,7 +3,7 @@
 from array import array
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from math import inf
 
 from draftcell.control.base import Outcome
@@ -76,6 +76,7 @@ class CellMeter:
         self.phones = [""] * MAX_SEATS
         self.length = array("d", [0.0]) * MAX_SEATS
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
+        self._began = [(0.0, 0)] * MAX_SEATS  # when each reply started or resumed here, and at which position
         self._doubtful: list[tuple[float, Times]] = []
         self._clock = clock
 
@@ -86,6 +87,12 @@ class CellMeter:
     def started(self, seat: int, now: float, position: int) -> None:
         self.served_at[seat], self.length[seat], self._noted_s[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
+        self._began[seat] = now, position
+
+    def rates(self, lengths: Mapping[int, int], now: float) -> list[float]:
+        """In tokens a second, of the replies that now have these lengths, by seat. The youngest would say little."""
+        began = ((length, *self._began[seat]) for seat, length in lengths.items())
+        return [(length - position) / (now - at) for length, at, position in began if now - at >= ANSWER_S]
 
     def stopped(self, seat: int, now: float) -> None:
         """A wait counts even if it ends with no ack, as when the phone resumes after a stall."""

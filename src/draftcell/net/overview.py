@@ -24,6 +24,8 @@ class CellView(Struct):
     sessions: int = 0
     goodput_tokens_s: float = 0.0
     floor_tokens_s: float | None = None
+    median_tokens_s: float | None = None
+    slowest_5_percent_tokens_s: float | None = None
     state: str = "not served"  # with no cause
     note: str = ""  # empty when all is as the fleet file says
     missing: list[str] = []  # while it is in doubt
@@ -83,6 +85,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     lead = current[view.primary]
     view.serving, view.standbys, view.phones, view.sessions = lead.serving, lead.standbys, lead.phones, lead.sessions
     view.goodput_tokens_s, view.floor_tokens_s = round(lead.goodput_tokens_s, 1), lead.floor_tokens_s
+    view.median_tokens_s, view.slowest_5_percent_tokens_s = lead.median_tokens_s, lead.slowest_5_percent_tokens_s
     if not lead.serving:
         view.note = f"waiting for {lead.waiting_for}"
     elif lead.missing:

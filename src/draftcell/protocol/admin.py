@@ -63,6 +63,8 @@ class CellStatus(Struct):
     awaited: list[str] = []  # servers without which the cell cannot be served, change its record or end its doubt
     missing: list[str] = []  # the server that the cell went on without, while it is in doubt; only from a primary
     waiting_sessions: int = 0  # because of that
+    median_tokens_s: float | None = None  # that the replies under way have really had, if there are any
+    slowest_5_percent_tokens_s: float | None = None
 
 
 class ServerStatus(Struct):

@@ -43,7 +43,8 @@ class VerifierCost:
         self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
         self.largest = 0  # batch so far
-        self.guests = 0.0  # in a usual batch, of the sessions that it hosts for other servers
+        self.hosted = 0  # sessions that it checks for other servers
+        self.guests = 0.0  # of those, in a usual batch
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
         self._fresh: list[tuple[int, int, int, int, float]] = []
         self._quick = 0  # the latest of those, in a row

@@ -1,4 +1,7 @@
-"""The rate that `flow` gives every phone. Unless the operator names one, it is as near reading speed as comes cheap."""
+"""The rate that `flow` gives every phone. Unless the operator names one, it is reading speed.
+
+A verifier that lacks the capacity for that gives as much of it as comes cheap.
+"""
 
 import numpy as np
 
@@ -7,6 +10,8 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.settings import LEAST_FLOOR_TOKENS_S, ControlSettings
 
 READING_TOKENS_S = 5.0
+READING_FLOOR = 1.2 * READING_TOKENS_S  # a rider also waits for each first token, and a floor forgives old debts
+ROOMY_TOKENS_S = 1.4 * READING_TOKENS_S, 1.7 * READING_TOKENS_S  # the mean rates between which it rises to that
 MOST_COST = 0.01  # of the goodput
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
@@ -39,9 +44,12 @@ class RateFloor:
         self._padded = padded
 
     def review(
-        self, rates: Floats, tokens: Floats, losses: Floats, slots_s: float, matched: float, elapsed_s: float
+        self, rates: Floats, tokens: Floats, losses: Floats, slots_s: float, matched: float, elapsed_s: float, turns_s: float
     ) -> None:
-        """The floor is lowered evenly if the slots cannot pay for it. A turn has lately matched so many tokens."""
+        """The floor is lowered evenly if the slots cannot pay for it. A turn has lately matched so many tokens.
+
+        `turns_s` is the mean for one session, of all that share the cell's verifiers.
+        """
         wanted = READING_TOKENS_S if self._named is None else self._named
         affordable = FLOOR_SLOTS * slots_s / float(np.sum(1 / tokens))
         if self._padded:  # plans may promise more than the uplink carries, and nobody waits for a draft while behind
@@ -51,7 +59,8 @@ class RateFloor:
             tokens_s = min(len(tokens) * affordable, FLOOR_SLOTS * slots_s * (1 + FLOOR_MATCHES * matched))
             self.seats = int(min(tokens_s / wanted, MAX_SEATS))
         elif self._named is None:
-            wanted = cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched))
+            roomy = float(np.interp(turns_s * (1 + matched), ROOMY_TOKENS_S, (LEAST_FLOOR_TOKENS_S, READING_FLOOR)))
+            wanted = max(cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched)), roomy)
         step = min(SMOOTHING * elapsed_s, MOST_STEP) * (min(wanted, affordable) - self.tokens_s)
         self.tokens_s += min(step, MOST_RISE * elapsed_s) if self._named is None and not self._limits_seats else step
         self.tokens_s = min(self.tokens_s, affordable) if self._padded else self.tokens_s

@@ -182,7 +182,8 @@ class Market:
         losses = (self.slot_price + self.token_price * choice.lengths - drafted).clip(0)
         losses = np.where(paying, np.maximum(max(self.slot_price - 1, 0) * drafted, losses), losses)  # by bare turns
         rates = (drafted + self.guessed) / choice.cycle_s * paying  # the others have just the floor
-        self.floor.review(rates, tokens, losses, slots_s, self._matched, self._elapsed_s)
+        each_s = (slots_s + self._cost.guests / self.beat_s) / (len(tokens) + self._cost.hosted)
+        self.floor.review(rates, tokens, losses, slots_s, self._matched, self._elapsed_s, each_s)
 
     def _derive(self) -> None:
         self.patience_s = self.pace_s - self.turn_s - 1.5 * self.beat_s  # from one turn's end to the next pick

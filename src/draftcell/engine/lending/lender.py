@@ -93,6 +93,7 @@ class Lender:
     def reprice(self, winners: int, slots: int, guests: int, closed: bool) -> None:
         """At each batch. A verifier is `closed` while it gives only the turns that are due."""
         now = self._clock.time()
+        self._cost.hosted = self.hosted
         self._cost.guests += GUEST_SMOOTHING * (guests - self._cost.guests)
         if not closed:
             self._price = next_price(self._price * (now <= self._priced_until), winners, slots)

@@ -45,6 +45,8 @@ HELP = {
     "differing_copies_total": "Times that this primary found two texts for one reply. Any shows a faulty engine.",
     "connected_phones": "Phones with a link to this server.",
     "floor_tokens_per_second": "The rate floor that is in force.",
+    "median_tokens_per_second": "The median rate of the replies under way.",
+    "slowest_tokens_per_second": "The rate that the slowest 5% of the replies under way do not exceed.",
     "guessed_tokens_per_turn": "Tokens that the server's own guesses would add to a turn. 0 while they do not pay.",
     "seats": "Phones that hold a seat.",
     "num_requests_running": "Sessions that are being given turns.",
@@ -167,6 +169,8 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
     yield "seats", labels, len(seats)
     yield "doubt_left_seconds", labels, service.primary.doubt.left_s
     yield "floor_tokens_per_second", labels, service.scheduler.controller.floor.tokens_s
+    for name, rate in zip(("median", "slowest"), service.riders_tokens_s(), strict=True):
+        yield f"{name}_tokens_per_second", labels, float("nan") if rate is None else rate
     yield "guessed_tokens_per_turn", labels, service.scheduler.controller.guesses.tokens
     yield "num_requests_running", labels, service.scheduler.running
     yield "num_requests_waiting", labels, len(unstarted)

@@ -79,6 +79,8 @@ function showHealth({ servers, primary }) {
 function showFigures({ primary, latest: last = {} }) {
   $("goodput").textContent = figure(last.goodput_tokens_s);
   $("phones").textContent = figure(primary?.standing.phones);
+  $("median").textContent = figure(primary?.standing.median_tokens_s, 1);
+  $("slowest").textContent = figure(primary?.standing.slowest_5_percent_tokens_s, 1);
   $("floor").textContent = figure(primary?.standing.floor_tokens_s, 1);
   $("fill").textContent = percent(last.fill);
   $("kept").textContent = percent(last.kept);
