@@ -29,6 +29,8 @@ from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owner
 
+import os
+GATHER_S = float(os.environ.get("G", 0.1))
 LACKING = Verdict([], Finish.NOT_YET)
 
 
@@ -151,9 +153,10 @@ class Borrower:
             stock, seats = helper.stock, winners & (placement.host == number)
             size = max(round(stock.turns_s * stock.batch_s) // 2, 1)
             enough = stock.turns_s * (2 * stock.batch_s + helper.round_trip_s + TICK_S)  # to keep its verifier busy
-            while count >= (size if lent[number] else 1) and lent[number] < enough:
+            gathering = lent[number] or (stock.price and now < helper.lent_at + GATHER_S)
+            while count >= (size if gathering else 1) and lent[number] < enough:
                 self._lend(helper, Room(size, number, NO_LIMIT, seats, price=stock.price), now)
-                count, lent[number] = count - size, lent[number] + size
+                count, lent[number], gathering, helper.lent_at = count - size, lent[number] + size, True, now
 
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
         waits_s = self._scheduler.deadlines.counted_s(now) if offer is None else None

@@ -57,7 +57,7 @@ class Helper:
         self.claim = 0  # the cache that the cell counts on there
         self.sessions = 0  # of the cell, that it checks
         self.most_sessions: int | None = None  # of all cells, with which it would still prefill this one in time
-        self.polled_at = self.poll_at = -inf
+        self.lent_at = self.polled_at = self.poll_at = -inf
         self.awaited_until = -inf  # for its first answer
         self.round_trip_s = 0.0
         self.poll = 0  # the one that awaits an answer
