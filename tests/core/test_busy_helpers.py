@@ -3,6 +3,7 @@
 import pytest
 from core.test_lending import REQUEST, Desk
 
+from draftcell.control.estimates.forecast import Speed
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.text import Rank
@@ -46,7 +47,8 @@ def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():
 
 
 def test_a_full_helpers_round_is_taken_from_the_prefill_that_its_loss_may_leave():
-    usual, full = hosting(0.03, 0.117), hosting(0.03, 0.117, round_s=0.8)
+    speed = Speed(0.03, 0.117)
+    usual, full = hosting(speed, speed), hosting(speed, speed, round_s=0.8)
     assert full[0] == pytest.approx(0.74)
     assert sum(full) == pytest.approx(sum(usual))
-    assert hosting(0.03, 0.117, round_s=0.2) == usual
+    assert hosting(speed, speed, round_s=0.2) == usual

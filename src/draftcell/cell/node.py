@@ -256,6 +256,7 @@ class Node:
         elapsed_s, self._ticked_at = min(now - self._ticked_at, HEARTBEAT_S), now
         next_at = now + (CALM_TICK_S if self._calm(now) else TICK_S)
         self.resources.stalls.tick(now, next_at)
+        self.resources.cost.late_s = self.resources.stalls.late_s
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
         self._erasure_links.tick(now)

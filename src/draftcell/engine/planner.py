@@ -185,7 +185,8 @@ class BatchPlanner:
             spare_s = min(spare_s, pace.unhurried_s(space.now))
         tokens = min(pace.chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
         jobs: list[Job] = []
-        sharing = may_host(pace.batch_s)  # with longer batches, a failover has no slack to give prompts
+        speed = pace.speed
+        sharing = may_host(speed, speed)  # with longer batches, a failover has no slack to give prompts
         for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:
                 jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space, sharing)

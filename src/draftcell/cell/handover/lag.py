@@ -8,6 +8,7 @@ from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.timing import ABSENT_S, LATE_S
 
 TIMER_S = 0.002  # any timer may be this late
+LATE_MEMORY_S = 1.0
 
 
 class Delays:
@@ -32,12 +33,13 @@ class Delays:
 class Stalls(Delays):
     """Owns the times in which this process was due to run and did not.
 
-    Its own work is left out, since that would go with the cell.
+    Its own work is left out, since that would go with the cell. Only `late_s` counts both.
     """
 
     def __init__(self, clock: Clock) -> None:
         super().__init__()
         self.woke_at = -inf  # from a pause or a jump of the clock, after which everything looks overdue
+        self.late_s = self._last_late_s = 0.0  # by which its ticks usually run late, and by which the last one did
         self._clock = clock
         self._due_at, self._cpu_s = inf, 0.0
 
@@ -53,6 +55,9 @@ class Stalls(Delays):
     def tick(self, now: float, next_at: float) -> None:
         cpu_s = self._clock.cpu_s()
         stall_s = now - self._due_at - (cpu_s - self._cpu_s) - TIMER_S
+        late_s = min(max(now - self._due_at - TIMER_S, 0.0), LATE_S)
+        repeated_s, self._last_late_s = min(late_s, self._last_late_s), late_s  # so that one pause counts for nothing
+        self.late_s += (repeated_s - self.late_s) * (next_at - now + repeated_s) / LATE_MEMORY_S
         self._due_at, self._cpu_s = next_at, cpu_s
         self.note(now, stall_s)
         if stall_s > LATE_S:

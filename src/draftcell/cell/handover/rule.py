@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from math import ceil
 from typing import NamedTuple
 
-from draftcell.control.estimates.budget import most_waited_s
+from draftcell.control.estimates.forecast import Loss, Speed, wait_s
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
@@ -107,7 +107,7 @@ def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float, p
     resumes. The rest is the budget of any wait, with the successor's batches.
     """
     noticing_s = 5 * round_trip_s + 3 * lag_s + HEARTBEAT_S
-    return PROMISED_WAIT_S - most_waited_s(noticing_s, batch_s, running_s - batch_s, prefill_s, tokens_s=1)
+    return wait_s(Speed(batch_s, running_s - batch_s), Loss(noticing_s), prefill_s=prefill_s)
 
 
 def timely(own: Plight, gap_s: float, overdue: bool) -> bool:

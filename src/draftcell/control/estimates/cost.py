@@ -43,6 +43,7 @@ class VerifierCost:
         self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
         self.largest = 0  # batch so far
+        self.late_s = 0.0  # for which any work usually waits for this process
         self.hosted = 0  # sessions that it checks for other servers
         self.guests = 0.0  # of those, in a usual batch
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch

@@ -44,7 +44,14 @@ class RateFloor:
         self._padded = padded
 
     def review(
-        self, rates: Floats, tokens: Floats, losses: Floats, slots_s: float, matched: float, elapsed_s: float, turns_s: float
+        self,
+        rates: Floats,
+        tokens: Floats,
+        losses: Floats,
+        slots_s: float,
+        matched: float,
+        elapsed_s: float,
+        turns_s: float,
     ) -> None:
         """The floor is lowered evenly if the slots cannot pay for it. A turn has lately matched so many tokens.
 

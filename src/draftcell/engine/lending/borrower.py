@@ -6,6 +6,7 @@ no caches no session has a host, and a packed cell takes the slots that quiet ne
 A loan that is not answered costs a turn the reserve at most, or twice that if no other verifier could give it.
 """
 
+import os
 from collections import Counter
 from dataclasses import dataclass
 from math import inf
@@ -13,9 +14,9 @@ from math import inf
 import numpy as np
 
 from draftcell.control.base import Room
-from draftcell.control.estimates.budget import most_waited_s
 from draftcell.control.estimates.cost import RESERVE_S
-from draftcell.engine.lending.helpers import Helper, Helpers
+from draftcell.control.estimates.forecast import Loss, slack_s
+from draftcell.engine.lending.helpers import Helper, Helpers, speed
 from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
@@ -29,7 +30,6 @@ from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owner
 
-import os
 GATHER_S = float(os.environ.get("G", 0.1))
 LACKING = Verdict([], Finish.NOT_YET)
 
@@ -104,7 +104,7 @@ class Borrower:
             return
         helper, pace = self._helpers.named(lender), self._scheduler.placement.prefill.pace
         room = Room(offer.slots, helper.number, offer.drafted_tokens)
-        room.most_waited_s = most_waited_s(_patience_s(offer) + TICK_S, pace.batch_s, 0.0)
+        room.most_waited_s = slack_s(pace.speed._replace(chunk_s=0.0), Loss(_patience_s(offer) + TICK_S))
         self._lend(helper, room, now, offer)
 
     def lent(self, lent: Lent) -> None:
@@ -116,7 +116,8 @@ class Borrower:
     def _send_passed_on(self, most: int, now: float) -> None:
         """With no caches, any helper may check them. The first is the one where a crash would hold up fewest riders."""
         placement, helpers = self._scheduler.placement, self._helpers
-        after_s, _ = hosting(placement.prefill.pace.batch_s, 0.0)
+        own = placement.prefill.pace.speed._replace(chunk_s=0.0)
+        after_s, _ = hosting(own, own)
         due = placement.passed_on() & (self._scheduler.controller.waits_s(now) > after_s)
         able = [h for h in helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]
         for helper in sorted(able, key=lambda h: (h.stock.leaving, h.stock.sessions)) if due.any() else ():
@@ -125,12 +126,12 @@ class Borrower:
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
-        pace = placement.prefill.pace
-        after_s, _ = hosting(pace.batch_s, pace.chunk_s)
+        own = placement.prefill.pace.speed
+        after_s, _ = hosting(placement.slowest_host, own)
         waits_s = np.where(placement.unserved & (waits_s >= 0), inf, waits_s)
         for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
             helper = self._helpers.numbered[number]
-            (pace_s, _), hosted = hosting(pace.batch_s, pace.chunk_s, helper.round_s), placement.hosted_on(helper)
+            (pace_s, _), hosted = hosting(speed(helper.stock), own, helper.round_s), placement.hosted_on(helper)
             if waits_s[hosted].max() <= pace_s:
                 continue
             seats = hosted & (waits_s > pace_s - after_s / 2)

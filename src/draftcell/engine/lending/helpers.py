@@ -12,6 +12,8 @@ from typing import cast
 import numpy as np
 
 from draftcell.control.estimates.crowd import one_by_one
+from draftcell.control.estimates.forecast import Speed
+from draftcell.engine.prefill.pace import chunk_s
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
@@ -36,9 +38,13 @@ def pool(servers: list[str], home: str) -> list[str]:
     return list(dict.fromkeys(servers[(at + step) % len(servers)] for step in nearest))[:POOL]
 
 
+def speed(stock: Stock) -> Speed:
+    return Speed(stock.batch_s, chunk_s(stock.batch_s), stock.late_s)
+
+
 def turn_s(stock: Stock, sessions: int) -> float:
     """What a verifier is compared by: a batch, after one turn for each of its sessions at its measured speed."""
-    return stock.batch_s + sessions / max(stock.turns_s, 1)
+    return stock.batch_s + stock.late_s + sessions / max(stock.turns_s, 1)
 
 
 class Helper:

@@ -127,7 +127,8 @@ class Lender:
         )
         stock.sessions = every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
-        stock.peak, stock.batch_s, stock.price = prefill.budget.peak, self._cost.batch_s(), self.price
+        stock.peak, stock.price = prefill.budget.peak, self.price
+        stock.batch_s, _, stock.late_s = prefill.pace.speed
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:

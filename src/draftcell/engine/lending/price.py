@@ -4,7 +4,9 @@ import os
 
 DEAREST = 50.0  # tokens; only a turn that is due outbids it
 STEP = float(os.environ.get("STEP", 0.05))  # tokens, at a batch for which twice as many bid as are wanted
-WANTED = float(os.environ.get("WANTED", 1.1))  # batches of winners; guests come in lumps, so with exactly one many batches would have room
+WANTED = float(
+    os.environ.get("WANTED", 1.1)
+)  # batches of winners; guests come in lumps, so with exactly one many batches would have room
 MOST_EXCESS = 2.0
 
 

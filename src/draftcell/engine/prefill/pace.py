@@ -6,6 +6,7 @@ import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART, VerifierCost
 from draftcell.control.estimates.crowd import Floats
+from draftcell.control.estimates.forecast import Speed
 
 CHUNK_BATCHES = 2  # so that a chunk spreads a batch's fixed cost
 LEAST_CHUNK, MOST_CHUNK = 0.09, 0.3  # of the longest wait
@@ -37,6 +38,10 @@ class PrefillPace:
     @property
     def chunk_s(self) -> float:
         return chunk_s(self.batch_s)
+
+    @property
+    def speed(self) -> Speed:
+        return Speed(self.batch_s, self.chunk_s, self._cost.late_s)
 
     @property
     def slot_tokens(self) -> float:

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from draftcell.control.estimates.budget import most_prefill_s
 from draftcell.control.estimates.crowd import Floats
+from draftcell.control.estimates.forecast import Loss, Speed, most_prefill_s
 from draftcell.engine.lending.overflow import ROUND_S
-from draftcell.engine.prefill.pace import chunk_s
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.replication.timing import HEARTBEAT_S, LATE_S
 
-TAKEOVER_S = 1.0  # to notice the loss of a primary, elect another, and share out its texts
+PRIMARY_LOST = Loss(1.0, PROMISED_RESUME_S)  # to notice that, elect another, and share out its texts
+HELPER_LOST = Loss(LATE_S + HEARTBEAT_S)
 GROWTH = 0.1  # of a failover's prefill, kept for what replies gain before their copies catch up
 HURRY = 0.8  # of a failover's prefill, past which copies go ahead of new prompts, and replies are slowed
 OUTRUN = 0.5  # of the heirs' rate of prefill, at which replies may grow meanwhile
@@ -21,30 +21,30 @@ COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
 
-def most_cold_s(batch_s: float, chunk_s: float) -> float:
+def most_cold_s(heir: Speed) -> float:
     """The prefill that a failover has time for, past which no session is admitted. Its own batch has a chunk too."""
-    return max((1 - GROWTH) * most_prefill_s(0, TAKEOVER_S, batch_s + chunk_s, 0, PROMISED_RESUME_S), 0.0)
+    return max((1 - GROWTH) * most_prefill_s(heir, PRIMARY_LOST, heir.chunk_s), 0.0)
 
 
-def _hosting_s(batch_s: float, chunk_s: float) -> float:
+def _hosting_s(host: Speed, heir: Speed) -> float:
     """A helper's loss earns no time, and a turn may first have waited there for a running batch and its own."""
-    return most_prefill_s(2 * (batch_s + chunk_s), LATE_S + HEARTBEAT_S, batch_s, chunk_s)
+    return most_prefill_s(heir, HELPER_LOST, 2 * sum(host))
 
 
-def may_host(batch_s: float) -> bool:
+def may_host(host: Speed, heir: Speed) -> bool:
     """If not, a helper checks a session alone only because the session's own verifier is lost, leaving or full."""
-    return _hosting_s(batch_s, chunk_s(batch_s)) >= LEAST_HOSTING_S
+    return _hosting_s(host, heir) >= LEAST_HOSTING_S
 
 
-def hosting(batch_s: float, chunk_s: float, round_s: float = 0.0) -> tuple[float, float]:
+def hosting(host: Speed, heir: Speed, round_s: float = 0.0) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
     The two share what the budget leaves. A full helper has no time for a quicker pace than its own round, so that
     takes from the prefill. A batch's time of it is left, since copies always trail their texts.
     """
-    left_s = max(_hosting_s(batch_s, chunk_s), LEAST_HOSTING_S)
-    after_s = max(0.45 * left_s, min(round_s, ROUND_S) - 2 * batch_s)
-    return after_s, max(left_s - after_s, min(0.55 * left_s, batch_s))
+    left_s = max(_hosting_s(host, heir), LEAST_HOSTING_S)
+    after_s = max(0.45 * left_s, min(round_s, ROUND_S) - 2 * host.batch_s)
+    return after_s, max(left_s - after_s, min(0.55 * left_s, host.batch_s))
 
 
 def recoverable(rates: Floats, warm: Floats, most_s: float) -> float:

@@ -84,7 +84,7 @@ class Copies:
         holdings, pace, away = self._holdings, self._placement.prefill.pace, hosts > 0
         if not away.any():
             return away
-        rates, (_, exposed_s) = holdings.rates * rows, hosting(pace.batch_s, pace.chunk_s)
+        rates, (_, exposed_s) = holdings.rates * rows, hosting(self._placement.slowest_host, pace.speed)
         alone = np.bincount(hosts[away], holdings.elsewhere(holdings.cold, rows, hosts)[away], len(rows))
         exposed: Flags = (alone > exposed_s * (rates.sum() - rates))[hosts] & away
         return exposed

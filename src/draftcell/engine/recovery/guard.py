@@ -95,8 +95,7 @@ class RecoveryGuard:
     @property
     def most_s(self) -> float:
         """That the budget allows for it."""
-        pace = self._placement.prefill.pace
-        return most_cold_s(pace.batch_s, pace.chunk_s)
+        return most_cold_s(self._placement.prefill.pace.speed)
 
     @property
     def pooled(self) -> bool:
@@ -244,12 +243,16 @@ class RecoveryGuard:
         gained = self._gained(holdings)
         self._limit_growth(survivable, float(gained.sum()), elapsed_s)
         copies = Copies(placement, holdings, self._life_s(holdings, gained, elapsed_s), now)
-        staying, (_, exposed_s) = holdings.staying, hosting(pace.batch_s, pace.chunk_s)
+        hosting_rows = set(holdings.host[holdings.host > 0].tolist())
+        host = placement.slowest_host = max(
+            (holdings.servers[row] for row in hosting_rows), key=sum, default=pace.speed
+        )
+        staying, (_, exposed_s) = holdings.staying, hosting(host, pace.speed)
         self._drain(copies, now, elapsed_s)
         if holdings.host.any() and staying.any():
             holders = np.where(holdings.leaving[holdings.host], 0, holdings.host)
             round_s = max((holdings.helpers[row - 1].round_s for row in set(holders[holders > 0].tolist())), default=0)
-            copies.spare_each(holders, staying, AIM * hosting(pace.batch_s, pace.chunk_s, round_s)[1])
+            copies.spare_each(holders, staying, AIM * hosting(host, pace.speed, round_s)[1])
         self._keep_warm(copies, around, exposed_s)
         self._spend_spare_time(copies, around)
         self._invite(now)
@@ -259,9 +262,9 @@ class RecoveryGuard:
         holdings, placement = self._holdings, self._placement
         rows = holdings.staying & (holdings.overload_s() == 0)
         sessions = np.bincount(holdings.host, minlength=len(rows)).tolist()
-        stocks = placement.own, *(helper.stock for helper in holdings.helpers)
-        quick = holdings.staying & [may_host(stock.batch_s) for stock in stocks]
-        rows &= holdings.leaving[0] | (quick & (quick.sum() > 1))
+        quickest = sorted(np.flatnonzero(holdings.staying).tolist(), key=lambda row: sum(holdings.servers[row]))[:2]
+        for row, host in enumerate([] if holdings.leaving[0] else holdings.servers):
+            rows[row] &= any(may_host(host, holdings.servers[heir]) for heir in quickest if heir != row)
         placement.invited = list(compress(holdings.helpers, rows[1:]))
         for row, helper in enumerate(holdings.helpers, start=1):
             if helper.sessions and not sessions[row]:

@@ -7,7 +7,7 @@ import numpy as np
 
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
-from draftcell.engine.lending.helpers import Helper
+from draftcell.engine.lending.helpers import Helper, speed
 from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.text import Entry, Rank
 from draftcell.engine.recovery.placement import HOME, NOWHERE, Placement
@@ -21,6 +21,7 @@ class Holdings:
     def __init__(self, placement: Placement, home: Stock, helpers: list[Helper], lenders: list[str]) -> None:
         texts, stocks = placement.texts, [home, *(helper.stock for helper in helpers)]
         self.helpers, self.pace = helpers, placement.prefill.pace
+        self.servers = [speed(stock) for stock in stocks]
         self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
         self.peaks: Floats = np.array([stock.peak for stock in stocks], float)

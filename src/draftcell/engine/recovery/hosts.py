@@ -7,9 +7,9 @@ from a verifier that is leaving, as soon as its wait allows. Any whole copy draw
 
 import numpy as np
 
-from draftcell.control.estimates.budget import most_waited_s
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.control.estimates.forecast import Loss, slack_s, wait_s
 from draftcell.engine.lending.overflow import ROUND_S
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
@@ -24,6 +24,7 @@ WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's 
 TURNS = 4  # that a session takes from its host's prefill during a recovery
 NEARLY_WHOLE = 4  # top-ups, which is one batch's time
 NEVER = 1e6
+MOVED = Loss(REFRESH_EVERY_S + HEARTBEAT_S)
 
 
 def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
@@ -70,7 +71,11 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
         if barred := placement.barred(helper):
             favour[row, np.isin(seats, barred)] = np.inf
     favour[0, ~holdings.admitted & ~holdings.leaving[0]] = -3 * NEVER  # nothing says that its copies would suffice
-    if cold[0, loose].sum() <= MOVE_S / 2 * holdings.rates[0] and not (holdings.leaving[0] or holdings.urgent[0]):
+    turn_s = np.array([wait_s(server, MOVED) for server in holdings.servers])
+    slower_s = turn_s[0] - turn_s[staying].min(initial=turn_s[0])
+    if slower_s + cold[0, loose].sum() / holdings.rates[0] <= MOVE_S / 2 and not (
+        holdings.leaving[0] or holdings.urgent[0]
+    ):
         favour[0] -= 1 + queued[0] / holdings.rates[0] + WORK_WEIGHT * MOVE_S / 2 * ~drawn  # not worth a loan
     favour[:, passed_on] += holdings.running[:, None]  # the riders that a crash would hold up
     favour[0, passed_on] = np.inf  # it is still the first of equals, if no other may check them
@@ -81,7 +86,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     for column in chosen[order].tolist():
         whole, lacks = holdings.whole[column], cold[:, column]
         overload_s = holdings.overload_s(newcomers=not holdings.admitted[column])
-        done_s = (queued + WORK_WEIGHT * lacks) / rates + NEVER / 2 * ((room < whole) + overload_s)
+        done_s = turn_s + (queued + WORK_WEIGHT * lacks) / rates + NEVER / 2 * ((room < whole) + overload_s)
         row = int((done_s + favour[:, column]).argmin())
         placement.texts[seat := int(seats[column])].deadline = float(deadlines[column])
         placement.assign(seat, holdings.helpers[row - 1] if row else None, cached[row, column])
@@ -112,7 +117,7 @@ def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats, pace: PrefillPac
         lacks = holdings.cold[:, column]
         row = rows[lacks[rows].argmin()]
         cold = queued[row] + lacks[row]
-        most_s = most_waited_s(REFRESH_EVERY_S + HEARTBEAT_S, pace.batch_s, pace.chunk_s, cold, holdings.rates[row])
+        most_s = slack_s(holdings.servers[row], MOVED, prefill_s=cold / holdings.rates[row])
         if lacks[row] <= pace.top_up:  # it needs no queue, so a moment just after a turn is the best that there is
             most_s = max(most_s, REFRESH_EVERY_S)
         fitting[column] = waits_s[column] <= most_s

@@ -57,6 +57,7 @@ class Placement:
         self.unadmitted = np.zeros(MAX_SEATS, dtype=bool)
         self.homeless = False  # some text has no host
         self.invited: list[Helper] = []  # where new sessions may start, besides at home
+        self.slowest_host = prefill.pace.speed  # of the helpers that check its sessions, or else this server
         self.own = NO_STOCK  # this verifier, whose `sessions` are those of other cells
         self.cached_at: dict[bytes, tuple[str, float]] = {}  # of riders who are moving in: where, and as of when
         self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
@@ -139,7 +140,7 @@ class Placement:
     def destination(self, text: CachedText) -> Helper | None:
         """Where a new session should start. None stands for home, as for a text too long to be only on one helper."""
         pace = self.prefill.pace
-        if not self.invited or text.entry.tokens > pace.tokens(hosting(pace.batch_s, pace.chunk_s)[1] / 2):
+        if not self.invited or text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2):
             return None
         needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
         roomy = (helper for helper in self.invited if helper.stock.room >= needed)

@@ -11,6 +11,7 @@ from math import ceil
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
+from draftcell.control.estimates.forecast import Loss, Speed, slack_s
 from draftcell.engine.runner import BatchRunner
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
 from draftcell.settings import Fleet
@@ -35,6 +36,11 @@ def sessions(cost: VerifierCost, after_loss: bool = False, resuming: bool = Fals
     batches = max(int(round_s / batch_s), 1)
     prefills = cost.prefill_s > 0 and batches > 1  # in a slot of each batch, or in a batch of each round
     return max(int((size - prefills) * min(reserve_left, 1.0)), 1) * (batches - (prefills and size == 1))
+
+
+def short_of_cpu(cost: VerifierCost) -> bool:
+    """The process's own delays would take a turn at its deadline through the half of the reserve that a loss needs."""
+    return slack_s(Speed(0.0, late_s=cost.late_s), Loss(RESERVE_S / 2), LONGEST_WAIT_S) < 0
 
 
 def surviving(fleet: Fleet) -> float:
@@ -77,6 +83,8 @@ class Capacity:
         shared = after_loss if lend else calm - self._hosted()
         seats = min(calm, int(after_loss * part), shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats)
+        if short_of_cpu(self._cost):  # a batch's worth cost it little more than one, and are not the cause
+            seats = min(seats, self._cost.max_batch - max(elsewhere, 0))
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
     def for_resumes(self) -> int:
