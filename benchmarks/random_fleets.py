@@ -3,6 +3,8 @@
 They differ in caches, lending, batches, crowds and drafts, and have one fault or none. Most are near their verifiers'
 limits, where the 2 s and the 5 s are hardest to keep. OUT gets a folder for each fleet that broke a promise, with a
 scenario.toml that `draftcell simulate` runs again.
+
+With --uneven, every fleet is a pool with caches and one crowded cell. Some verifiers differ, and two servers may fail.
 """
 
 import argparse
@@ -10,6 +12,7 @@ import logging
 import random
 import shutil
 import sys
+from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
@@ -21,6 +24,8 @@ from draftcell.lab.report.report import Report
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings
+
+Draw = Callable[[int], dict[str, Any]]
 
 MOST_PHONES = 48  # for a cell that is just full, so that a fleet takes seconds
 FAULTS = [
@@ -77,20 +82,43 @@ def scenario(seed: int) -> dict[str, Any]:
     }
 
 
-def run(seed: int, folder: Path) -> Report:
+def uneven(seed: int) -> dict[str, Any]:
+    rng, plan = random.Random(-seed), scenario(seed)
+    servers, slots, batch_ms = rng.choice([4, 5, 6, 8]), rng.choice([2, 4, 4, 8]), rng.choice([20, 40, 40, 60, 100])
+    costs = {"max_batch": slots, "fixed_ms": batch_ms, "per_token_ms": batch_ms / slots * rng.choice([0, 0.2])}
+    costs |= {"prefill_token_ms": rng.choice([0.2, 0.5, 1.0]), "cache_tokens": slots * rng.choice([4000, 16000])}
+    counts = [
+        min(slots * rng.choice([6, 12, 20]), 80),
+        *(rng.choice([1, slots, 3 * slots]) for _ in range(servers - 1)),
+    ]
+    unlike = {server: rng.choice([0.5, 2, 4]) for server in rng.sample(range(servers), rng.choice([0, 1, 2]))}
+    lost = rng.sample(range(servers), rng.choice([1, 1, 2]) if servers > 5 else 1)
+    fault = {"at_s": round(rng.uniform(8, 12), 2), "kind": rng.choice(["kill", "pause", "partition"]), "for_s": 5}
+    return plan | {
+        "servers": servers,
+        "lend": True,
+        "verifier": costs,
+        "stations": [{"server": n, "verifier": {"fixed_ms": batch_ms * times}} for n, times in unlike.items()],
+        "phones": [plan["phones"][0] | {"cell": cell, "count": count} for cell, count in enumerate(counts)],
+        "faults": [fault | {"servers": lost}],
+    }
+
+
+def run(seed: int, folder: Path, draw: Draw = scenario) -> Report:
     folder.mkdir(parents=True, exist_ok=True)
-    (path := folder / "scenario.toml").write_bytes(msgspec.toml.encode(scenario(seed)))
+    (path := folder / "scenario.toml").write_bytes(msgspec.toml.encode(draw(seed)))
     return simulate(load_scenario(path), ControlSettings(), folder)
 
 
-def judge(out: Path, seed: int) -> tuple[bool, float, float]:
-    report = run(seed, folder := out / str(seed))
+def judge(out: Path, draw: Draw, seed: int) -> tuple[bool, float, float, int]:
+    report = run(seed, folder := out / str(seed), draw)
     if report.held:
         shutil.rmtree(folder)
     for promise, verdict in report.promises.items():
         if not verdict.held:
             print(f"{folder}: {promise} was broken {verdict.violations} times, first {verdict.examples[0]}", flush=True)
-    return report.held, report.goodput_tokens_s, report.seats_mean
+    print(f"{seed}: {report.goodput_tokens_s:.0f} tokens/s, {report.refusals} refusals", flush=True)
+    return report.held, report.goodput_tokens_s, report.seats_mean, report.refusals
 
 
 def main() -> int:
@@ -99,12 +127,14 @@ def main() -> int:
     parser.add_argument("count", type=int)
     parser.add_argument("out", type=Path)
     parser.add_argument("--jobs", type=int)
+    parser.add_argument("--uneven", dest="draw", action="store_const", const=uneven, default=scenario)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.count)
     with Pool(options.jobs, logging.disable) as pool:
-        held, goodput, seats = map(sum, zip(*pool.map(partial(judge, options.out), seeds, 1), strict=True))
+        results = pool.map(partial(judge, options.out, options.draw), seeds, 1)
+    held, goodput, seats, refusals = map(sum, zip(*results, strict=True))
     print(
-        f"{held} of {len(seeds)} kept every promise, with {goodput:,.0f} tokens a second and {seats:,.0f} seats in all"
+        f"{held} of {len(seeds)} kept every promise: {goodput:,.0f} tokens/s, {seats:,.0f} seats, {refusals:,} refusals"
     )
     return int(held < len(seeds))
 
