@@ -94,12 +94,13 @@ def uneven(seed: int) -> dict[str, Any]:
     unlike = {server: rng.choice([0.5, 2, 4]) for server in rng.sample(range(servers), rng.choice([0, 1, 2]))}
     lost = rng.sample(range(servers), rng.choice([1, 1, 2]) if servers > 5 else 1)
     fault = {"at_s": round(rng.uniform(8, 12), 2), "kind": rng.choice(["kill", "pause", "partition"]), "for_s": 5}
+    riders = plan["phones"][0] | {"reply_tokens": [[0, 8], [50, 60], [100, 600]]}  # so that a full cell frees seats
     return plan | {
         "servers": servers,
         "lend": True,
         "verifier": costs,
         "stations": [{"server": n, "verifier": {"fixed_ms": batch_ms * times}} for n, times in unlike.items()],
-        "phones": [plan["phones"][0] | {"cell": cell, "count": count} for cell, count in enumerate(counts)],
+        "phones": [riders | {"cell": cell, "count": count} for cell, count in enumerate(counts)],
         "faults": [fault | {"servers": lost}],
     }
 

@@ -19,7 +19,7 @@ from draftcell.settings import ControlSettings
 DESIGNS = {
     "pool": (guard, {}),
     "eight": (helpers, {"POOL": 9}),  # a cell has only its eight nearest neighbours
-    "fetch": (guard, {"FULL_BATCHES": 10**6}),  # every session starts at its primary, which fetches all text at once
+    "fetch": (guard, {"FULL_BATCHES": 10**6}),  # a primary fetches all text from helpers that are no quicker
     "burst": (lender, {"LEAVE_WITHIN_S": 0.0}),  # a drain moves its text as fast as it can
 }
 

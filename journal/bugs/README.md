@@ -14,7 +14,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
-| [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | open | [the check of the promises](../promise-checks.md) |
+| [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | fixed | [the check of the promises](../promise-checks.md) |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
@@ -24,7 +24,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
 | [A drain made a rider wait for the last token of a reply](last-verdict-lost-in-a-handover.md) | partly fixed | the second tester of the budget |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
-| [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | partly fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
+| [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |

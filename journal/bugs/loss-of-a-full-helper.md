@@ -1,6 +1,6 @@
 # The loss of a full helper can take over 2 s
 
-State: partly fixed
+State: fixed
 
 Found by: `benchmarks/random_fleets.py`, seed 8443 at 71c26b6
 
@@ -26,16 +26,19 @@ The text that only it held was still allowed the whole time for prefill. After t
 | The same, with a preference for home that was undone (3149161) | 1, by 0.003 s | 3 | 1.69 s | 475 | 113 |
 | 30 fresh ones, with that preference | 1, by 0.15 s | 6 | 1.73 s | 483 | 113 |
 
-## What is left
+## What that left
 
 A helper admits its own riders until a round takes 1.3 s, whatever guests it has. If it is lost just as a guest has waited that long, noticing takes 0.4 s more, and little is left. Two late runs were traced, both with the preference for home. In one the text was cold.
 In the other it was warm on the helper's heir, where the turn queued for 0.35 s behind other guests.
 Keeping such a helper's round to what the budget allows would refuse its own riders for the sake of guests. That was not built.
 
+Since [one price for a verifier](../one-price.md), a guest no longer waits until it is due, and a helper's own newcomers start elsewhere while it is the fullest. With the pause at 11.44 s, 2 of 12 seeds had been late, by up to 0.35 s.
+None of those and of 32 more now is, and the longest wait is 1.76 s. A pool in which every verifier is full could still have such a round, but no run has shown it.
+
 ## The tests
 
 The last in `tests/core/test_busy_helpers.py`, and `test_a_random_fleet_of_four_slots_keeps_the_2_s[paused-standby]` in `tests/sim/test_open_waits.py`.
-`test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir` there is expected to fail. It is one seed, so a change to scheduling may make it pass without mending anything.
+`test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir` there is one of the seeds that were late.
 
 ## What it cost
 

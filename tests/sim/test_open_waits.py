@@ -65,7 +65,6 @@ def test_replies_resume_in_time_after_a_hang_among_slow_verifiers_with_prompts_w
     assert simulate(late_fleet("hung-verifier"), ControlSettings()).held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full helper's guests then queue on its heir")
 def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
     scenario = late_fleet("paused-standby")
     faults = [replace(fault, at_s=11.44) for fault in scenario.faults]
@@ -76,7 +75,6 @@ def test_turns_go_on_after_a_drain_among_nearly_full_caches():
     assert simulate(late_fleet("full-caches"), ControlSettings()).held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no successor is ready in time")
 def test_a_primary_with_long_prompts_hands_over_within_25_s(tmp_path):
     simulate(late_fleet("long-prompts"), ControlSettings(), tmp_path)  # it ends 25 s after the drain begins
     rows = map(json.loads, (tmp_path / "history.jsonl").read_text().splitlines())

@@ -34,7 +34,10 @@ def wide():
 def test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_put_it():
     sim = shared(wide)
     sessions, text_s = live(sim), cached.live_s(sim)
-    assert prefilled_s(sim, sim.now_s - 5, sessions) < 0.1 * text_s
+    placement = cached.service(sim).scheduler.placement
+    at_home = {session.hex() for session, seat in placement.seats.items() if placement.ready[seat]}
+    assert prefilled_s(sim, sim.now_s - 5, at_home) < 0.1 * text_s * len(at_home) / len(sessions)
+    assert prefilled_s(sim, sim.now_s - 5, sessions) < 0.2 * text_s  # a long text on a helper has a second copy
     since_s = sim.now_s
     repair = sim.faults.inject("kill")
     sim.run_for(4)

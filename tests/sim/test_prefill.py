@@ -103,7 +103,8 @@ def test_a_cell_goes_home_only_once_that_keeps_the_usual_waits(lend):
 def test_busy_neighbours_share_a_recovery_and_keep_only_part_of_the_text_warm():
     sim = running(80, 20, 20, 20, 20, servers=5, lend=True)
     cold_s = 4 * service(sim).guard.recovery_s  # on one verifier
-    assert 0.2 * live_s(sim) < cold_s < 0.8 * live_s(sim)
+    home_s = live_s(sim) * service(sim).scheduler.at_home / service(sim).scheduler.running
+    assert 0.2 * home_s < cold_s < 0.8 * home_s
     since_s = sim.now_s
     repair = sim.faults.inject("pause")
     sim.run_for(6)

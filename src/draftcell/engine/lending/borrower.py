@@ -1,12 +1,11 @@
 """Having a cell's turns checked on other servers. This primary stays the only one that commits.
 
-A session that a helper hosts is sent there when it outbids that verifier's price, or else when its turn is due. With
-no caches no session has a host, and a packed cell takes the slots that quiet neighbours offer.
+A session that a helper hosts is sent there when it outbids that verifier's price, or else when its turn is due. Where
+none may be hosted, for want of caches or of quick batches, a packed cell takes the slots that quiet neighbours offer.
 
 A loan that is not answered costs a turn the reserve at most, or twice that if no other verifier could give it.
 """
 
-import os
 from collections import Counter
 from dataclasses import dataclass
 from math import inf
@@ -30,7 +29,6 @@ from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owner
 
-GATHER_S = float(os.environ.get("G", 0.1))
 LACKING = Verdict([], Finish.NOT_YET)
 
 
@@ -84,7 +82,8 @@ class Borrower:
                 lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + HEARTBEAT_S)
         if now >= self._ask_at:
             self._ask_at = now + REFRESH_EVERY_S
-            self._asked = [] if self._scheduler.placement.prefill.needed else neighbours
+            hosts = {helper.name for helper in self._helpers.all.values() if helper.may_host}
+            self._asked = [name for name in neighbours if name not in hosts]
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
@@ -102,9 +101,13 @@ class Borrower:
         shunned = now < self._shunned_until.get(lender, 0.0) or offer.within_s > RESERVE_S
         if shunned or lender not in self._asked or not self._scheduler.ready(now):
             return
-        helper, pace = self._helpers.named(lender), self._scheduler.placement.prefill.pace
-        room = Room(offer.slots, helper.number, offer.drafted_tokens)
-        room.most_waited_s = slack_s(pace.speed._replace(chunk_s=0.0), Loss(_patience_s(offer) + TICK_S))
+        helper, prefill = self._helpers.named(lender), self._scheduler.placement.prefill
+        helper.offered_at, own = now, prefill.pace.speed._replace(chunk_s=prefill.pace.chunk_s * prefill.needed)
+        room = Room(offer.slots, helper.number, offer.drafted_tokens, helper.lendable if prefill.needed else None)
+        if room.seats is not None and self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
+            room.seats = room.seats & (self._scheduler.controller.waits_s(now) > hosting(own, own)[0])
+            room.drafted_tokens = 0
+        room.most_waited_s = slack_s(own, Loss(_patience_s(offer) + TICK_S))
         self._lend(helper, room, now, offer)
 
     def lent(self, lent: Lent) -> None:
@@ -141,7 +144,7 @@ class Borrower:
                 self._lend(helper, room, now)
 
     def _send_winners(self, now: float) -> None:
-        """While a helper has a loan, the next waits until it is full. So the busier the pool, the fewer the messages."""
+        """While a helper has a loan, the next waits until it is full. So a busy pool needs few messages."""
         placement, helpers = self._scheduler.placement, self._helpers.numbered
         prices = np.array([0.0, *(helper.stock.price for helper in helpers.values())])
         winners = placement.hosted & self._scheduler.controller.outbidding(now, prices[placement.host])
@@ -154,10 +157,9 @@ class Borrower:
             stock, seats = helper.stock, winners & (placement.host == number)
             size = max(round(stock.turns_s * stock.batch_s) // 2, 1)
             enough = stock.turns_s * (2 * stock.batch_s + helper.round_trip_s + TICK_S)  # to keep its verifier busy
-            gathering = lent[number] or (stock.price and now < helper.lent_at + GATHER_S)
-            while count >= (size if gathering else 1) and lent[number] < enough:
+            while count >= (size if lent[number] else 1) and lent[number] < enough:
                 self._lend(helper, Room(size, number, NO_LIMIT, seats, price=stock.price), now)
-                count, lent[number], gathering, helper.lent_at = count - size, lent[number] + size, True, now
+                count, lent[number] = count - size, lent[number] + size
 
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
         waits_s = self._scheduler.deadlines.counted_s(now) if offer is None else None

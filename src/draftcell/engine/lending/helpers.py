@@ -57,13 +57,15 @@ class Helper:
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
         self.ordered = np.full(MAX_SEATS, NOTHING)  # the reply's length as it is in its queue
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
+        self.lendable = np.zeros(MAX_SEATS, dtype=bool)  # at home, and warm enough to take the slots that it offers
+        self.may_host = False  # another verifier could make up for its loss in time
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
         self.claim = 0  # the cache that the cell counts on there
         self.sessions = 0  # of the cell, that it checks
         self.most_sessions: int | None = None  # of all cells, with which it would still prefill this one in time
-        self.lent_at = self.polled_at = self.poll_at = -inf
+        self.offered_at = self.polled_at = self.poll_at = -inf
         self.awaited_until = -inf  # for its first answer
         self.round_trip_s = 0.0
         self.poll = 0  # the one that awaits an answer
@@ -82,7 +84,7 @@ class Helper:
     @property
     def idle(self) -> bool:
         """It has no riders, and checks none of this cell's."""
-        return self.stock.idle and not self.sessions
+        return self.stock.idle and not self.sessions and self.offered_at < self.polled_at - LATE_S
 
     @property
     def round_s(self) -> float:
@@ -109,7 +111,7 @@ class Helper:
         self.clear(seat)
 
     def clear(self, seat: int) -> None:
-        self.warm[seat], self.rank[seat] = NOTHING, Rank.NONE
+        self.warm[seat], self.rank[seat], self.lendable[seat] = NOTHING, Rank.NONE, False
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 

@@ -1,4 +1,4 @@
-"""Offering the spare slots of this server's batches to packed neighbours.
+"""Offering the spare slots of this server's batches to packed neighbours whose sessions it may not host.
 
 The lender sets the pace: it offers room once a batch, timed so that the sequences arrive just before the batch is
 planned.

@@ -1,12 +1,8 @@
 """The price of a slot on one verifier. Whoever outbids it has a turn there, be it a guest or one of its own riders."""
 
-import os
-
 DEAREST = 50.0  # tokens; only a turn that is due outbids it
-STEP = float(os.environ.get("STEP", 0.05))  # tokens, at a batch for which twice as many bid as are wanted
-WANTED = float(
-    os.environ.get("WANTED", 1.1)
-)  # batches of winners; guests come in lumps, so with exactly one many batches would have room
+STEP = 0.05  # tokens, at a batch with twice the winners that are wanted
+WANTED = 1.1  # winners for each slot. Guests come in lumps, so with just one many batches would have room.
 MOST_EXCESS = 2.0
 
 

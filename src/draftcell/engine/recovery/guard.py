@@ -243,10 +243,8 @@ class RecoveryGuard:
         gained = self._gained(holdings)
         self._limit_growth(survivable, float(gained.sum()), elapsed_s)
         copies = Copies(placement, holdings, self._life_s(holdings, gained, elapsed_s), now)
-        hosting_rows = set(holdings.host[holdings.host > 0].tolist())
-        host = placement.slowest_host = max(
-            (holdings.servers[row] for row in hosting_rows), key=sum, default=pace.speed
-        )
+        servers = (holdings.servers[row] for row in set(holdings.host.tolist()) if row > 0)
+        host = placement.slowest_host = max(servers, key=sum, default=pace.speed)
         staying, (_, exposed_s) = holdings.staying, hosting(host, pace.speed)
         self._drain(copies, now, elapsed_s)
         if holdings.host.any() and staying.any():
@@ -260,13 +258,18 @@ class RecoveryGuard:
     def _invite(self, now: float) -> None:
         """A helper may take new sessions if it has turns for them, and another verifier could make up for its loss."""
         holdings, placement = self._holdings, self._placement
+        servers, prefill = holdings.servers, placement.prefill
         rows = holdings.staying & (holdings.overload_s() == 0)
         sessions = np.bincount(holdings.host, minlength=len(rows)).tolist()
-        quickest = sorted(np.flatnonzero(holdings.staying).tolist(), key=lambda row: sum(holdings.servers[row]))[:2]
-        for row, host in enumerate([] if holdings.leaving[0] else holdings.servers):
-            rows[row] &= any(may_host(host, holdings.servers[heir]) for heir in quickest if heir != row)
-        placement.invited = list(compress(holdings.helpers, rows[1:]))
+        quickest = sorted(np.flatnonzero(holdings.staying).tolist(), key=lambda row: sum(servers[row]))[:2]
+        placement.invited = []
         for row, helper in enumerate(holdings.helpers, start=1):
+            helper.may_host = any(may_host(servers[row], servers[heir]) for heir in quickest if heir != row)
+            helper.lendable[:] = False
+            if rows[row] and (helper.may_host or holdings.leaving[0]):
+                placement.invited.append(helper)
+            if rows[row] and not helper.may_host and holdings.room[row] > prefill.budget.kept:
+                helper.lendable[holdings.seats] = (holdings.cold[row] <= prefill.pace.top_up) & (holdings.host == 0)
             if helper.sessions and not sessions[row]:
                 helper.poll_at = now  # it may be waiting to stop
             helper.sessions = sessions[row]
@@ -388,7 +391,7 @@ class RecoveryGuard:
             copies.cover(rows == row, holdings.whole > 0, UNNOTICED, rank=Rank.SPARE)
         if holdings.staying[0] and (empty := self._full() - around.own.sessions) > 0:
             leaving = holdings.leaving[holdings.host]  # these must move anyway, so no other text is prefilled for this
-            slower = np.array([False, *(not self._placement.quicker(helper) for helper in holdings.helpers)])
+            slower = np.array([False, *map(self._placement.belongs_at_home, holdings.helpers)])
             away = np.flatnonzero(leaving if leaving.any() else slower[holdings.host])
             cheapest = away[np.argsort(holdings.planned[0, away] / (1 + holdings.to_come[away]))[:empty]]
             before = holdings.planned[holdings.staying].min(axis=0)

@@ -2,7 +2,8 @@
 
 So after a loss every helper prefills a part of the cold text, and goes on checking that part. After a handover or a
 rider's move, the verifier that checked a session goes on doing so. A copy that is nearly whole draws a session away
-from a verifier that is leaving, as soon as its wait allows. Any whole copy draws it home if there are turns for it.
+from a verifier that is leaving, as soon as its wait allows. A whole copy draws it to or from home, if its turns
+would come sooner there.
 """
 
 import numpy as np
@@ -31,14 +32,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     seats, host, cold, pace = holdings.seats, holdings.host, holdings.cold, placement.prefill.pace
     little = np.minimum(pace.top_up, holdings.whole - 1)  # one that has none of a text may lack its prefix too
     passed_on = placement.passed_on()[seats]
-    copied = (host != 0) & (cold[0] <= little) & ~passed_on
-    for column in np.flatnonzero(copied & ~holdings.leaving[0]).tolist():
-        if (row := host[column]) > 0 and holdings.staying[row] and placement.quicker(holdings.helpers[row - 1]):
-            if holdings.helpers[row - 1] in placement.invited:
-                continue
-        if placement.at_home < placement.most_at_home and placement.nearly_home(int(seats[column])):
-            placement.assign(int(seats[column]), None)
-            host[column] = 0
+    _level(placement, holdings, (cold <= little) & ~passed_on, now)
     columns = np.arange(len(seats))
     # Many short texts wait as long as one long one. One that lacks only its last few tokens is best left in line.
     in_line = holdings.admitted & ~placement.ready[seats] & (cold[0] > little)
@@ -96,6 +90,33 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
         queued[row] += lacks[row] + TURNS * pace.slot_tokens
         room[row] -= whole
         holdings.sessions[row] += 1
+
+
+def _level(placement: Placement, holdings: Holdings, copied: Flags, now: float) -> None:
+    """Moving to a whole copy costs nothing, so it follows the same rule as a new session."""
+    host, seats = holdings.host, holdings.seats
+    if holdings.leaving[0]:
+        return
+    quicker = holdings.staying & [False, *(h in placement.invited and placement.quicker(h) for h in holdings.helpers)]
+    for column in np.flatnonzero(copied[0] & (host != 0)).tolist():
+        seat, row = int(seats[column]), host[column]
+        if row > 0 and holdings.staying[row] and not placement.belongs_at_home(holdings.helpers[row - 1]):
+            continue
+        if placement.at_home < placement.most_at_home and placement.nearly_home(seat):
+            placement.assign(seat, None)
+            host[column] = 0
+    rows = np.flatnonzero(quicker & (holdings.urgent == 0) & (copied & (host == 0)).any(axis=1)).tolist()
+    free = holdings.admitted & (placement.waits_s(seats, now) <= REFRESH_EVERY_S if rows else False)
+    for row in rows:
+        helper = holdings.helpers[row - 1]
+        for column in np.flatnonzero(copied[row] & free & placement.ready[seats]).tolist():
+            seat, needed = int(seats[column]), holdings.whole[column] + holdings.to_come[column]
+            if not placement.quicker(helper) or holdings.room[row] < needed + placement.prefill.budget.kept:
+                break
+            if seat not in placement.barred(helper):
+                placement.assign(seat, helper, cached=True)
+                host[column] = row
+                holdings.room[row] -= needed
 
 
 def _shed(placement: Placement, holdings: Holdings, now: float) -> Flags:

@@ -151,6 +151,11 @@ class Placement:
         """A session would have its turns sooner there than at home."""
         return self.own.leaving or helper.turn_s < turn_s(self.own, self.own.sessions + self.at_home)
 
+    def belongs_at_home(self, helper: Helper) -> bool:
+        """One of that helper's sessions would not be sent back there, once it had come home."""
+        home_s = turn_s(self.own, self.own.sessions + self.at_home + 1)
+        return not helper.may_host or home_s <= helper.turn_s - 1 / max(helper.stock.turns_s, 1)
+
     def find_refuge(self, text: CachedText, checkers: list[Helper]) -> bool:
         """For a session that is about to resume, and has no room at home. A verifier that checks it still has room."""
         host, _ = self.cached_at.get(text.entry.key, ("", 0.0))
@@ -165,6 +170,8 @@ class Placement:
         last = self._helpers.numbered.get(self.host[seat])
         if last is not None and last is not helper and last.rank[seat] <= Rank.NEW:
             last.forget(text, seat)
+        if last is not None:
+            last.sessions -= last.sessions > 1  # only a review tells a helper that it has none
         if helper is None:
             self.bring_home(seat)
             return
@@ -373,7 +380,7 @@ class Placement:
         """The helper made these seats' newest tokens."""
         for seat in filter(self.texts.__contains__, seats):
             helper.warm[seat] = len(self.texts[seat].tokens)
-            if self.host[seat] == HOME:  # it came home during that turn, and now lacks them
+            if self.host[seat] == HOME:  # whose cache now lacks them
                 self.bring_home(seat)
         self.unserved[seats] = False
 

@@ -5,6 +5,7 @@ import zlib
 from draftcell.engine.seating.capacity import Capacity
 
 RETRY_S = 1.0
+RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
 RETRY_RESUME_S = 0.25
 LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
 IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
@@ -12,17 +13,17 @@ IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a n
 Refusal = tuple[float, str]  # when to retry, and why
 
 
-def full(phone: str, now: float) -> Refusal:
-    return _retry_s(phone, now), "the cell is full"
+def full(phone: str, now: float, mean_s: float = RETRY_S) -> Refusal:
+    return _retry_s(phone, now, mean_s), "the cell is full"
 
 
 def doubted(phone: str, now: float) -> Refusal:
-    return _retry_s(phone, now), IN_DOUBT
+    return _retry_s(phone, now, RETRY_S), IN_DOUBT
 
 
-def _retry_s(phone: str, now: float) -> float:
+def _retry_s(phone: str, now: float, mean_s: float) -> float:
     spread = zlib.crc32(f"{phone} {now}".encode()) / 2**32  # so that a refused crowd does not return as one
-    return RETRY_S * (0.5 + spread)
+    return mean_s * (0.5 + spread)
 
 
 class Admission:
@@ -51,4 +52,4 @@ class Admission:
             return None
         if not seated:
             self._line_until = now + LINE_KEPT_S
-        return full(phone, now)
+        return full(phone, now, RETRY_BUSY_S if self._capacity.short_of_cpu else RETRY_S)

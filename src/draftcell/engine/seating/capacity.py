@@ -76,6 +76,10 @@ class Capacity:
         self._hosted = hosted
         self._fleet = fleet
 
+    @property
+    def short_of_cpu(self) -> bool:
+        return short_of_cpu(self._cost)
+
     def for_new(self) -> int:
         part, cells, lend = self._fleet()
         calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
@@ -83,7 +87,7 @@ class Capacity:
         shared = after_loss if lend else calm - self._hosted()
         seats = min(calm, int(after_loss * part), shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats)
-        if short_of_cpu(self._cost):  # a batch's worth cost it little more than one, and are not the cause
+        if self.short_of_cpu:  # a batch's worth cost it little more than one, and are not the cause
             seats = min(seats, self._cost.max_batch - max(elsewhere, 0))
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 

@@ -1,0 +1,39 @@
+"""A fleet with uneven crowds or unlike verifiers works as one pool."""
+
+from statistics import mean
+
+from sim import test_prefill as cached
+from simulated import events, fleet, running, tokens_s
+
+from draftcell.lab.sim.machine import Hardware
+
+VERIFIER = {"max_batch": 4, "fixed_ms": 30, "per_token_ms": 1, "prefill_token_ms": 0.2, "cache_tokens": 50_000}
+
+
+def test_a_crowded_stations_riders_get_about_the_rate_of_its_quiet_neighbours():
+    sim = fleet(VERIFIER, 48, 4, 4, 4, 4, servers=5, lend=True)
+    sim.run_for(8)
+    since_s, crowded = sim.now_s, tokens_s(sim, range(48)) / 48
+    quiet = sum(len(row["tokens"]) for row in events(sim, "ack", since_s) if row["phone"] >= 48) / 5 / 16
+    assert crowded > 10 and 0.6 < crowded / quiet < 1.6
+    assert mean(batch["sequences"] for batch in events(sim, "batch", since_s)) > 3.8
+    sim.faults.inject("pause", sim.machines["s3"])
+    sim.conclude()
+
+
+def test_a_slow_stations_riders_run_on_fast_neighbours_and_its_status_shows_their_rate():
+    slow = [{"server": 0, "verifier": {"fixed_ms": 400}}]
+    sim = fleet(VERIFIER, {"count": 6, "reply_tokens": 1000}, lend=True, stations=slow)
+    sim.run_for(4)
+    each, status = tokens_s(sim, range(6)) / 6, sim.primary().status(0)
+    assert each > 15 and 5 < status.slowest_5_percent_tokens_s <= status.median_tokens_s < 1.5 * each
+    assert cached.service(sim).scheduler.placement.away == 6
+    sim.faults.inject("pause", sim.machines["s1"])
+    sim.conclude()
+
+
+def test_a_server_that_is_short_of_cpu_refuses_new_riders_and_keeps_the_2_s_for_the_rest():
+    riders = {"count": 500, "join_s": [0, 8], "reply_tokens": 1000}
+    sim = running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=30e-6), for_s=12)
+    assert events(sim, "refuse") and sim.primary().status(0).phones > 32
+    sim.conclude()
