@@ -120,7 +120,6 @@ def a_late_copy_of_a_vouch_meets_another_term():
     history.ask(1)
     history.stop(*history.sim.machines)
     history.sim.store.restore(records)
-    history.sim.watch.forget_epochs([history.sim.machines["s3"]])
     history.power_cut(folders={})
     assert history.sim.record(0).epoch == epoch
     assert history.request(0, vouch=vouch) == "wait"

@@ -229,11 +229,11 @@ class Watch:
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
     def _forgotten(self, cell: int, record: Record) -> bool:
-        """Its epoch was served by a process that has died, and no disk has any trace of that. So it may come again."""
+        """Its epoch was served by a process that has died, and no disk that it could ask knows that. So it may recur."""
         leader = self._leaders.get((cell, record.epoch))
         if leader in (None, record.primary) or leader in self._running():
             return False
-        return not any(each.epoch >= record.epoch for each in self._on_disks(cell))
+        return not any(each.epoch >= record.epoch for each in self._on_disks(cell, but=record.unmerged))
 
     def _outdated(self, cell: int, record: Record, latest: Record) -> bool:
         """A process or a disk may know of a later record. If none can, this one is all that the cell has to go by."""
@@ -243,11 +243,11 @@ class Watch:
     def _running(self) -> set[Member]:
         return {machine.member for machine in self._cluster.machines.values() if machine.process.alive}
 
-    def _on_disks(self, cell: int) -> Iterable[Record]:
+    def _on_disks(self, cell: int, but: Container[str] = ()) -> Iterable[Record]:
         machines = (
             each for each in self._cluster.machines.values() if each.process.alive or each not in self._given_up
         )
-        logs = (held.entries for each in machines if (held := each.folder.contents.get(cell)))
+        logs = (held.entries for each in machines if each.name not in but and (held := each.folder.contents.get(cell)))
         return filter(None, (entry.record for log in logs for entry in logged(log, Standing)))
 
     def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
