@@ -161,11 +161,13 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         for name in "ab":
             fleet.start(name)
         until(lambda: fleet.cell("a") and fleet.cell("b"))
+        recording.wait_for('draftcell_concern{cause="doubt"')
+        recording.hold(3, "InDoubt", "CertificateEnding")
         assert fleet.run("recover", "--without", "c").returncode == 0
         until(lambda: fleet.cell("a").get("serving") or fleet.cell("b").get("serving"))
         for name in "ab":
             fleet.http(name, "/drain", "POST")
         recording.wait_for('draftcell_concern{cause="handover"')
         recording.wait_for("draftcell_shaper_silence_seconds", 10)
-        recording.hold(11, "CertificateEnding", "ShaperSilent", "CannotMove")
+        recording.hold(11, "ShaperSilent", "CannotMove")
         assert recording.judge() == ALERTS - RESTARTS

@@ -146,13 +146,14 @@ def test_old_servers_that_were_left_running_are_named_and_can_no_longer_change_t
     assert goes_on(fleet)
 
 
-def test_an_upgrade_does_not_go_on_without_a_server_that_was_not_named(fleet):
+def test_an_upgrade_does_not_give_up_a_server_that_was_not_named(fleet):
     fleet.kill("c")
     fleet.upgrade("ab")
     fleet.opened()
     done = fleet.run("upgrade", "--timeout-s", 2)
     assert done.returncode == 1 and "to name in --without: c" in done.stderr
-    assert not any(fleet.cell(name)["serving"] for name in "ab")
+    until(lambda: any(fleet.cell(name)["serving"] for name in "ab"))
+    assert all(each["missing"] == ["c"] for each in map(fleet.cell, "ab") if each["serving"])
 
 
 def test_no_old_server_starts_on_a_converted_folder_though_the_store_is_restored_or_silent(fleet):

@@ -85,8 +85,8 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
         text = f"cell {number} cannot change its standbys or fail over until it has {lacking(awaited)}"
         yield Concern("records", text, number)
     if (doubt := service.primary.doubt).missing:
-        who = "requests that no phone vouches for wait" if doubt.left_s else "only replies that it lacks wait"
-        yield Concern("doubt", f"cell {number} is in doubt, so {who}, for {lacking(cell.replica.awaited)}", number)
+        who = "requests that no phone vouches for" if doubt.left_s else "replies that it lacks"
+        yield Concern("doubt", f"a cell is in doubt, so {who} wait for {lacking(cell.replica.awaited)}", number)
     if shares.url and now - shares.heard_at > LASTING_S:
         silent = f"the shaper of cell {number} has not answered for {now - shares.heard_at:.0f} s"
         silent += f" ({shares.trouble})" if shares.trouble else ""

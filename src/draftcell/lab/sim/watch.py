@@ -229,7 +229,7 @@ class Watch:
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
     def _forgotten(self, cell: int, record: Record) -> bool:
-        """Its epoch was served by a process that has died, and no disk that it could ask knows that. So it may recur."""
+        """Its epoch was served by a process that has died, and no disk that answered knows that. So it may recur."""
         leader = self._leaders.get((cell, record.epoch))
         if leader in (None, record.primary) or leader in self._running():
             return False
