@@ -6,21 +6,43 @@ import shutil
 from contextlib import closing
 
 import pytest
-from folders import file_of, files_bytes, fill, no_restart, opened, piece, swept, synced, take
+from folders import by_id, everything, file_of, files_bytes, fill, no_restart, opened, piece, swept, synced, take
 from real_fleet import first_tokens, real_fleet, until
 
 from draftcell.client import Request
 from draftcell.disk.folder import DataFolder, FolderPart
+from draftcell.sessions.erasures import Erasures, owner
 from draftcell.settings import CellSettings
 
 
-def test_a_purge_finds_an_added_file_though_a_write_is_under_way(tmp_path):
+def test_a_start_with_no_log_still_erases_what_its_segments_hold(tmp_path):
+    kept = piece(1)
+    fill(tmp_path, [kept, piece(2, phone="erased", prompt="<private>")])
+
+    async def start(erasures, act):
+        async with opened(tmp_path, erasures=erasures) as (folder, copy):
+            act(copy)
+            found = everything(copy)
+            await synced(copy)
+            await swept(folder)
+            return found
+
+    asyncio.run(start(None, lambda copy: copy.erase([])))  # which moves both to a segment
+    for log in tmp_path.glob("cell-0/log-*"):
+        log.unlink()
+    assert asyncio.run(start(Erasures(owner("erased") + bytes(8)), lambda copy: None)) == by_id([kept])
+    assert b"<private>" not in files_bytes(tmp_path)
+
+
+@pytest.mark.parametrize("writes", [1, 2])
+def test_a_purge_finds_an_added_file_though_writes_are_under_way(tmp_path, writes):
     async def purge():
         async with opened(tmp_path / "data") as (folder, copy):
             take(copy, piece(1))
             await synced(copy)
             shutil.copy(file_of(tmp_path / "backup", "log"), folder.path / "cell-0")
-            take(copy, piece(2))
+            for number in range(writes):
+                take(copy, piece(2 + number))
             await swept(folder, older_than_s=0)
 
     fill(tmp_path / "backup", [piece(9, prompt="<private>")])

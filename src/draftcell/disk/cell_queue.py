@@ -125,11 +125,16 @@ class CellQueue:
             entries += more
         return len(waiting), entries, None
 
+    def _looking(self, count: int) -> bool:
+        """Whether `look` made one of the first writes. The writer process would not list the folder for it."""
+        return not all(self._waiting[number].entries for number in range(count))
+
     def _write_next(self) -> None:
         if self._began is not None or not self._waiting or self._closing.is_set():
             return
         self._began, (count, entries, compaction) = time.monotonic(), self._group()
-        if self._link is not None and compaction is None and (append := self.files.for_writer(entries)):
+        plain = compaction is None and not self._looking(count)
+        if self._link is not None and plain and (append := self.files.for_writer(entries)):
             with suppress(OSError):
                 if len(request := append[1]) < MOST_REQUEST_BYTES:
                     self._link.sendall(len(request).to_bytes(4) + request)
@@ -202,8 +207,7 @@ class CellQueue:
     def _commit(self, again: bool = False) -> None:
         """`again` means that the last try failed after its sync."""
         count, entries, compaction = self._group()
-        looking = not all(self._waiting[number].entries for number in range(count))
-        self._mend(unless=not (again or looking) and self.files.untouched(segments=False))
+        self._mend(unless=not (again or self._looking(count)) and self.files.untouched(segments=False))
         if not again:
             self.files.commit(entries, compaction)
             self._synced += [self._waiting.popleft() for _ in range(count)]
