@@ -77,11 +77,12 @@ async def test_a_slow_login_is_waited_for_and_serves_for_every_member(account):
     assert calls["authenticate"] == 1
 
 
+@pytest.mark.parametrize("status_s", [2.5, 0], ids=["at every call", "only at calls that go through its log"])
 @in_loop
-async def test_a_store_that_is_only_slow_is_not_logged_in_to_again(account):
+async def test_a_store_that_is_only_slow_is_not_logged_in_to_again(account, status_s):
     async with etcd_that(delays_s := {}, **account) as (client, calls):
         await client.look(0)
-        delays_s.update(txn=2.5, status=2.5)
+        delays_s.update(txn=2.5, status=status_s)
         with pytest.raises(FailedError):
             await client.look(0)
         await asyncio.sleep(2.5)  # for its last try to end

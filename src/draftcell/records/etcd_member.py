@@ -5,7 +5,7 @@ import json
 import random
 import ssl
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 from msgspec import Struct
@@ -82,14 +82,16 @@ class EtcdCredentials:
     login: "asyncio.Task[str] | None" = None  # the last at any member, which gives a token
     login_at: float = 0.0
     rest_until: float = 0.0  # after a login that failed, for longer the longer it took
+    eras: dict[str, int] = field(default_factory=dict)  # by token, the last in which etcd gave or took it
 
 
 class EtcdMember:
     """Owns the login to one member, and turns whatever goes wrong there into one line.
 
     A token names the index of etcd's log at which it was made, and a member holds any call until it has applied that
-    index. After a restore it may never. So a token is given up when a call with it times out and one without does not,
-    as well as when it is refused. A login costs etcd as much as a hundred calls, so slowness alone must not cause one.
+    index. After a restore it may never. So a token from an earlier era is given up when a call with it times out and
+    one without does not. Any other must be refused first: a login costs etcd as much as a hundred calls, so slowness
+    that caused logins would never end.
     """
 
     def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials, token: str = "") -> None:
@@ -136,15 +138,17 @@ class EtcdMember:
         token = self._token
         try:
             data, era = await self._post("kv/txn", transaction, token, era)
+            self._credentials.eras[token] = era
             return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
-            if token and await self._may_be_the_token(error) and token == self._token:
+            if token and await self._may_be_the_token(token, error) and token == self._token:
                 self._token, self._spent = "", token
+                self._credentials.eras.pop(token, None)
             return _explain(error)
 
-    async def _may_be_the_token(self, error: Exception) -> bool:
+    async def _may_be_the_token(self, token: str, error: Exception) -> bool:
         """Each release of etcd has its own words for an outdated token, so any refusal with no known cause counts."""
-        if isinstance(error, TimeoutError):
+        if isinstance(error, TimeoutError) and self._credentials.eras.get(token) != self._connections.era:
             with suppress(*FAILURES):
                 await self._greet(PROMPT_S)
                 return True
@@ -179,11 +183,13 @@ class EtcdMember:
         credentials, loop = self._credentials, asyncio.get_running_loop()
         began = loop.time()
         try:
-            reply, _ = await self._post("auth/authenticate", credentials.account, within_s=LOGIN_WITHIN_S)
+            reply, era = await self._post("auth/authenticate", credentials.account, within_s=LOGIN_WITHIN_S)
         except (*FAILURES, StoreError):
             credentials.rest_until = loop.time() + random.uniform(0, min(REST * (loop.time() - began), LOGIN_WITHIN_S))
             raise
-        return msgspec.json.decode(reply, type=Login).token
+        token = msgspec.json.decode(reply, type=Login).token
+        credentials.eras[token] = era
+        return token
 
     async def _post(
         self, call: str, body: object, token: str = "", era: int | None = None, within_s: float = TRY_FOR_S
