@@ -106,6 +106,15 @@ async def test_a_response_that_is_not_held_is_an_error_and_never_a_shorter_histo
 
 
 @in_loop
+async def test_the_id_of_an_item_or_a_call_does_not_lead_to_the_rest_of_its_conversation():
+    async with reciting(REPLY) as (_, sdk):
+        first = await sdk.responses.create(**ASK, tools=FLAT)
+        for known in [item.id for item in first.output] + [item.call_id for item in first.output[1:]]:
+            with pytest.raises(openai.BadRequestError, match="does not hold"):
+                await sdk.responses.create(**ASK, previous_response_id="resp_" + known.partition("_")[2][:24])
+
+
+@in_loop
 async def test_references_cannot_make_a_huge_history():
     async with reciting("x" * 500) as (_, sdk):
         first = await sdk.responses.create(**ASK)

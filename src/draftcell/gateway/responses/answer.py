@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Iterator
 from itertools import count
+from secrets import token_hex
 
 import msgspec
 
@@ -32,7 +33,7 @@ class Response(Answer):
         self._open: list[Delta] = []
         self._numbers = count()
         self._head: Json = msgspec.to_builtins({name: getattr(body, name) for name in ECHOED}) | {
-            "id": f"resp_{self._id}",
+            "id": f"resp_{token_hex(12)}",
             "object": "response",
             "created_at": self._created,
             "model": source.model,
@@ -74,9 +75,10 @@ class Response(Answer):
         if self._open and self._open[0].call != piece.call:
             yield from self._close("completed")
         if not self._open:
-            item: Json = {"id": f"msg_{self._id}", "type": "message", "role": "assistant", "content": []}
+            own = token_hex(12)  # an id recalls its text, so none may give another away
+            item: Json = {"id": f"msg_{own}", "type": "message", "role": "assistant", "content": []}
             if piece.call is not None:
-                item = {"id": f"fc_{self._id}{piece.call}", "type": "function_call", "name": piece.name}
+                item = {"id": f"fc_{own}", "type": "function_call", "name": piece.name}
                 item |= {"call_id": self._call_id(piece.call), "arguments": ""}
             self._output.append(item | {"status": "in_progress"})
             yield "output_item.added", self._item()
