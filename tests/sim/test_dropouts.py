@@ -46,6 +46,18 @@ def test_every_promise_holds_through_a_blackout(monkeypatch, dark_s, meanwhile, 
     sim.conclude()
 
 
+@pytest.mark.parametrize("dark_s", [2.4, 5.5, 7])
+def test_a_blackout_of_every_phone_does_not_move_the_cell(monkeypatch, dark_s):
+    sim = settled(monkeypatch, 60, {"count": 8})
+    for _ in range(3):
+        repair = sim.faults.inject("dead_air")
+        sim.run_for(dark_s)
+        repair()
+        sim.run_for(6)
+    assert sim.record(0).epoch == 1
+    sim.conclude()
+
+
 @pytest.mark.parametrize("riders", [None, WEAK], ids=["strong", "weak"])
 def test_a_slow_cell_gets_no_handshake_and_few_calls(monkeypatch, riders):
     sim, sent, send = settled(monkeypatch, 400, riders, lend=False, uplink={"capacity_mbit_s": 2}), [], End.send

@@ -152,8 +152,9 @@ export class Links {
     return [...this.#links.values(), ...this.#aside.values(), this.#beside].filter(Boolean);
   }
 
+  /** A relay that is not in use would pass for the primary when it is heard again, and end the fresh dial. */
   #setAside(link, redialMs) {
-    if (!link.status || (link === this.primary && this.#uploading)) hangUp(link);
+    if (!link.status || (link === this.primary ? this.#uploading : link.status.relayed)) hangUp(link);
     else this.#aside.set(link.url, link);
     this.#forget(link, redialMs);
   }

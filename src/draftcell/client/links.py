@@ -251,7 +251,8 @@ class Links:
             self._drop_beside()
 
     def _set_aside(self, line: Line, redial_s: float) -> None:
-        if line.status is None or (line is self._last_primary and self._uploading):
+        """A relay that is not in use would pass for the primary when it is heard again, and end the fresh dial."""
+        if line.status is None or (self._uploading if line is self._last_primary else line.relayed):
             line.link.close()
         else:
             self._aside[line.url] = line

@@ -23,6 +23,7 @@ CROWD = 1.02  # the growth in linked phones that counts as one
 SLOWER = 1.25  # times as long; like verifiers are measured to differ by less
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
 SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
+RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use its relay until their own links wake
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
@@ -58,6 +59,7 @@ class Handover:
         self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
         self._cleared_at = inf  # since when nothing else has stood in a planned move's way
         self._draining_since = inf
+        self._relayed_since = inf  # most sessions
         self._thinning = False  # at the last look, it had too many sessions for a planned move
         self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
 
@@ -67,6 +69,7 @@ class Handover:
         self._cleared_at = self._cleared_at if self.leaving else now
         self.held, self.reason, self.unsafe, self.leaving = "", "", False, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
+        self._relayed_since = min(self._relayed_since, now) if 2 * len(plight.relays) > plight.sessions else inf
         phones, crowd_at = self._crowd
         self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
         fit = self.successors.fit(now, own.phones, plight)
@@ -98,7 +101,7 @@ class Handover:
             reason, wanted = DRAINING, staying
         elif now < self._cool_at:
             return False
-        elif 2 * len(plight.relays) > plight.sessions:
+        elif now > self._relayed_since + RELAYED_S:
             reason, wanted = UNREACHED, sorted(staying, key=lambda s: (s.passed_over_at, -plight.relays.count(s.name)))
         else:
             reason, wanted = HOMEWARD, [each for each in staying if self._settled(each, now)]
