@@ -7,6 +7,9 @@ from msgspec.structs import replace
 from simulated import Probe, running
 
 from draftcell.protocol import phone as wire
+from draftcell.protocol.peer import Head
+from draftcell.replication.catch_up import CHUNK_SESSIONS
+from draftcell.replication.primary import Primary
 from draftcell.sessions import lines
 from draftcell.sessions.erasures import owner
 
@@ -479,3 +482,14 @@ def test_a_primary_whose_line_was_closed_elsewhere_keeps_every_session():
     sim.run_for(3)
     assert resumable(sim)
     sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_no_write_holds_every_session_of_a_line_that_was_closed_elsewhere(monkeypatch):
+    sim = running(QUIET, retention_s=30)
+    primary = sim.primary().node.cells[0].replica.role
+    for rider in range(riders := CHUNK_SESSIONS + 1):
+        primary.table.open(rider.to_bytes(12), Head(str(rider), SHORT)).touched = primary.table.clock
+    sizes, write = [], Primary.write
+    monkeypatch.setattr(Primary, "write", lambda self, *args: sizes.append(len(args[0])) or write(self, *args))
+    sim.call(sim.primary(), lambda: primary.ageing.meet({primary.table.line: (0, lines.CLOSED)}, {}))
+    assert max(sizes) < riders <= sum(sizes)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Lines, Waits
+from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.sessions import lines
@@ -83,4 +84,5 @@ class Ageing:
         table.meet_waits({replace(wait, line=table.line): 0 for wait in table.waits})
         for sessions in table.walk():
             moving = [session for session in sessions if session.touched != table.clock]
-            primary.write([table.touch(session) for session in moving])
+            for at in range(0, len(moving), CHUNK_SESSIONS):
+                primary.write([table.touch(session) for session in moving[at : at + CHUNK_SESSIONS]])
