@@ -12,6 +12,7 @@ from folders import (
     as_a_kill_leaves,
     by_id,
     everything,
+    expire,
     file_of,
     flip,
     opened,
@@ -29,6 +30,7 @@ from draftcell.disk.aside import delete_set_aside, set_aside
 from draftcell.disk.files import lock
 from draftcell.disk.open_file import CorruptError, OpenFile
 from draftcell.errors import UserError
+from draftcell.sessions.erasures import Erasures, owner
 
 FINISHED = [piece(number, prompt=f"<prompt {number}>".ljust(10_000)) for number in range(60)]
 RUNNING = [piece(number, stop=5) for number in range(100, 130)]
@@ -207,6 +209,30 @@ def test_a_file_that_loses_its_contents_confirms_nothing_and_what_memory_holds_i
         folder._writer.process.send_signal(writer)
 
     restarts(tmp_path / "data", during_a_write)
+
+
+@pytest.mark.parametrize("how", ["erased", "expired", "emptied"])
+def test_what_only_memory_knew_to_be_gone_does_not_come_back_from_the_damaged_files(tmp_path, how):
+    path, erasures = tmp_path / "data", Erasures(owner(FINISHED[0].head.phone) + bytes(8) if how == "erased" else b"")
+
+    async def run():
+        restarted = asyncio.Event()
+        async with opened(path, restart=restarted.set) as (folder, copy):
+            folder.in_memory = lambda cell: copy.remnant()
+            await begin(folder, copy)
+            os.truncate(file_of(path, "log"), 0)
+            copy.table.erasures = erasures
+            if how == "erased":
+                copy.erase({owner(FINISHED[0].head.phone)})
+            else:
+                expire(copy, 1000) if how == "expired" else copy.discard()
+            copy.save([])
+            await asyncio.wait_for(restarted.wait(), 20)
+            copy.synced = copy.written
+        async with opened(path, erasures=erasures) as (_, copy):
+            assert not everything(copy)
+
+    asyncio.run(run())
 
 
 def test_so_it_is_while_a_backup_is_copied_over_the_files(tmp_path):

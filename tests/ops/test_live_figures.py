@@ -14,7 +14,8 @@ from draftcell.server.metrics.live import Live
 DRIVER = """
 import { readFileSync } from "node:fs";
 let now = 0;
-globalThis.location = { origin: "a" };
+const asked = [];
+globalThis.location = { origin: "a", protocol: process.argv[2] };
 Object.defineProperty(globalThis, "performance", { value: { timeOrigin: 0, now: () => now * 1000 } });
 const { Watch } = await import(`data:text/javascript,${encodeURIComponent(readFileSync(process.argv[1], "utf8"))}`);
 let watch = new Watch();
@@ -25,19 +26,24 @@ for (const step of JSON.parse(readFileSync(0, "utf8"))) {
     continue;
   }
   now = step[0].now;
-  globalThis.fetch = async (url) => Response.json(step.find(({ status }) => url.startsWith(status.name)));
+  globalThis.fetch = async (url) =>
+    asked.push(url) && Response.json(step.find(({ status }) => url.startsWith(status.name)));
   await watch.poll();
 }
 const waits = Object.fromEntries(watch.phones?.map(({ name, wait }) => [name, wait]) ?? []);
 const goodputs = watch.samples.map((sample) => sample.goodput_tokens_s);
-console.log(JSON.stringify({ goodputs, latest: watch.latest?.goodput_tokens_s ?? null, waits }));
+console.log(JSON.stringify([{ goodputs, latest: watch.latest?.goodput_tokens_s ?? null, waits }, asked]));
 """
 
 
-def shown(*steps):
-    """Each step is a reload, or the views of the servers that answer one poll."""
-    command = [need("node"), "--input-type=module", "-e", DRIVER, files("draftcell.server") / "page/watch.js"]
+def watched(steps, scheme="http:"):
+    """Each step is a reload, or the views of the servers that answer one poll. Gives the figures and the URLs asked."""
+    command = [need("node"), "--input-type=module", "-e", DRIVER, files("draftcell.server") / "page/watch.js", scheme]
     return json.loads(subprocess.run(command, input=json.dumps(steps), text=True, stdout=subprocess.PIPE).stdout)
+
+
+def shown(*steps):
+    return watched(steps)[0]
 
 
 def view(name, now, epoch, samples=(), waits=(), role="primary", start=1, fleet="first"):
@@ -104,3 +110,9 @@ def test_a_server_remembers_a_stall_after_the_cell_has_moved():
         return moved, watch(30)
 
     assert asyncio.run(longest_waits_s()) == (pytest.approx(6, abs=0.5), 0)
+
+
+@pytest.mark.parametrize(("scheme", "plain"), [("https:", []), ("http:", ["http://c/live"])])
+def test_an_https_page_sends_its_token_to_no_plain_address(scheme, plain):
+    named = view("a", 10, 1) | {"servers": {"b": "https://b", "c": "http://c"}}
+    assert watched([[named]], scheme)[1] == ["a/live", "https://b/live", *plain]

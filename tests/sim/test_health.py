@@ -8,7 +8,8 @@ from sim.test_prefill import running as prefilling
 from simulated import LONG, Probe, flowing, running
 from warm import shared
 
-from draftcell.net.admin_client import AdminError
+from draftcell.cli import status
+from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.net.overview import overview
 from draftcell.protocol import phone as wire
 
@@ -241,3 +242,24 @@ def test_no_recovery_is_advised_while_a_standby_can_take_over():
     sim.faults.inject("pause")
     answers = {name: machine.node.status() for name, machine in sim.machines.items()} | {"s0": AdminError("silent")}
     assert overview(sim.fleet, answers).cells[0].note == "its primary, s0, does not answer"
+
+
+def test_status_exits_with_3_while_a_server_that_answers_is_catching_up(monkeypatch):
+    async def statuses(*_):
+        return {name: machine.node.status() for name, machine in sim.machines.items()}
+
+    def exit_code(**options):
+        with pytest.raises(SystemExit) as stopped:
+            status.status(**options)
+        return stopped.value.code
+
+    sim = running()
+    monkeypatch.setattr(status, "load_fleet", lambda _: sim.fleet)
+    monkeypatch.setattr(AdminClient, "statuses", statuses)
+    behind = sim.machines["s2"]
+    sim.faults.inject("kill", behind)()
+    sim.run_until(lambda: behind.process.alive, 2, "its start", step_s=0.0001)
+    assert behind.status(0).role == "catching up"
+    assert [exit_code(), exit_code(without=["s1"]), exit_code(without=["s2"])] == [3, 3, 0]
+    sim.run_for(3)
+    assert exit_code() == 0
