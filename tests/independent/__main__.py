@@ -40,6 +40,11 @@ LAYOUTS = {
     "secure-pool": Layout(servers=5, phones=(60, 10, 10), secure=True, long_texts=True, **POOL),
     "wavering": Layout(servers=3, phones=(120,), etcd=False, cache_tokens=400_000, wavers=True),
     "wavering-network": Layout(servers=5, phones=(150, 40, 25), wavers=True, **POOL),
+    "hub": Layout(servers=4, phones=(160, 80, 30), etcd=True, hub=True),
+    "hub-pool": Layout(servers=4, phones=(120, 50, 20), hub=True, **POOL),
+    "provider": Layout(servers=3, phones=(100,), etcd=False, secure=True, provider=True),
+    "gateway": Layout(servers=4, phones=(100, 20), etcd=True, callers=12),
+    "wavering-few": Layout(servers=4, phones=(20, 10), wavers=True, **POOL),
     "pool": Layout(servers=10, phones=(220, 60, *[12] * 8), long_texts=True, **POOL),
 }
 app = cyclopts.App(name="python -m tests.independent")
@@ -69,14 +74,16 @@ def faults(
     seconds: float = 150,
     only: tuple[str, ...] = (),
     policy: str = "flow",
+    released: str = "",
+    first_port: int = Layout.first_port,
     out: Path = Path("out/independent"),
 ):
-    """Play random faults on one of the README's layouts."""
+    """Play random faults on one of the README's layouts, after an upgrade from the command in --released."""
     seed = secrets.randbelow(10**6) if seed is None else seed
     folder = out.resolve() / f"{layout}-{seed}"
     folder.mkdir(parents=True)
     print(f"Playing faults for {seconds} s in {folder}", flush=True)
-    chosen = dataclasses.replace(LAYOUTS[layout], policy=policy)
+    chosen = dataclasses.replace(LAYOUTS[layout], policy=policy, released=released, first_port=first_port)
     events = uvloop.run(run(chosen, seed, seconds, folder, only))
     return verdict(f"{layout}, seed {seed}, {folder}", RecordCheck(events))
 

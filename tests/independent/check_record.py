@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
+from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
@@ -20,6 +21,7 @@ from .record import (
     STATUS,
     Violation,
     is_relayed,
+    vouch_of,
 )
 from .shares import Shares
 from .target import END, follow, reply
@@ -48,6 +50,8 @@ class Session:
     id: str | None = None
     held: int = 0
     served_at: float = 0
+    vouched_at: float = -inf
+    admitted_at: float = -inf
     kind: str | None = None  # if its phone never drafts a right token
 
 
@@ -97,6 +101,7 @@ class RecordCheck:
         self._prefixes, self._rotated = [{}], False
         self._cut, self._cut_from, self._in_use, self._disks_stalled = {}, {}, {}, False
         self._lags, self._gains, self._must_wait_since = [], defaultdict(list), {}
+        self._doubt_since, self._unvouched_at = {}, {}
         for event in events:
             self._t = event["t"]
             if handler := getattr(self, f"_on_{event['event']}", None):
@@ -171,6 +176,41 @@ class RecordCheck:
         """Every server has just been killed, so only an older link can still hold an ack from before."""
         self._must_wait_since = dict.fromkeys(event["cells"], self._t)
 
+    def _on_must_doubt(self, event):
+        """As for `must_wait`, but only one candidate is away."""
+        self._doubt_since = dict.fromkeys(event["cells"], self._t)
+
+    def _on_cannot_vouch(self, event):
+        """Its seat went with the old primary, and this one gives it none."""
+        self._unvouched_at[event["phone"]] = self._t
+        self.shares.release(event["phone"], self._t)
+
+    def _on_new_ticket(self, event):
+        phone = event["phone"]
+        self._tickets[phone, event["ticket"]] = self._tickets[phone, event["old"]]
+        if want := self._wants.get(phone):
+            want.ticket = event["ticket"]
+
+    def _check_doubt(self, who, link, session, what):
+        since = self._doubt_since.get(link.cell, inf)
+        if link.opened_at >= since and self._t < since + self._retention_s:
+            self.counts["answers_in_doubt"] += 1
+            if not session or session.vouched_at < since:
+                self._broken("doubt", f"{who} got {what} with no vouch, while a candidate was away")
+
+    def _on_call(self, event):
+        """One request to the gateway. `times` has those of the pieces of its stream."""
+        self.counts[f"gateway_{event['outcome']}"] += 1
+        if event["wrong"]:
+            self._broken("gateway", f"{event['route']}: {event['wrong']}")
+        who = f"a caller of {event['route']}"
+        self._waits += [Wait(*span, PROGRESS_S, (event["cell"],), who) for span in pairwise(event["times"])]
+
+    def _on_expect(self, event):
+        self.counts[event["check"]] += 1
+        if event["got"] != event["due"]:
+            self._broken(event["check"], f"{event['what']} gave {event['got']!r}, not {event['due']!r}")
+
     def _on_switch(self, event):
         self._in_use[event["phone"]] = self._links[event["link"]]
 
@@ -188,7 +228,7 @@ class RecordCheck:
         for phone, link in self._in_use.items():
             if link.relayed and link.server in (*event["servers"], event.get("drained")):
                 self._allowances.append(primary_fault(own(phone), self._t))
-        if event["stops"]:
+        if event["stops"] or event["kind"] == "absence":
             self._stopped_at[event["kind"]] = self._t
         if event["kind"] == "restart_shaper":
             self.shares.shaper_down(inf)
@@ -201,6 +241,10 @@ class RecordCheck:
         if event["stops"]:
             since = self._stopped_at[event["kind"]]
             self._allowances += [outage(cell, since, self._t) for cell in event.get("cells", self._primaries)]
+        if event["kind"] == "absence":
+            since = self._stopped_at["absence"]
+            waiting = [phone for phone, t in self._unvouched_at.items() if t > since]
+            self._allowances += [outage(own(phone), since, self._t) for phone in waiting]
         if event["kind"] == "restart_shaper":
             self.shares.shaper_down(self._t + RESUME_S)
 
@@ -244,7 +288,9 @@ class RecordCheck:
         want = self._wants.get(phone)
         session = self._tickets.get((phone, event["ticket"]))
         self.counts["false_hashes"] += code == "text_differs"
-        if session and code == "unknown_session" and self._t - session.served_at >= self._retention_s:
+        kept_waiting = session and want and session.held and want.since <= session.served_at
+        expired = session and self._t - session.served_at >= self._retention_s
+        if code == "unknown_session" and expired and not (kept_waiting and phone in self._unvouched_at):
             self.counts["expired"] += 1
             if want:  # it is refused, and not told, while a server that could have it is unheard
                 want.limit_s = self._admission_s
@@ -265,6 +311,12 @@ class RecordCheck:
         self.counts["composed"] += tag == COMPOSE
         if tag in (ASK, COMPOSE, RESUME) and (session := self._tickets.get((event["phone"], fields[0]))):
             self.counts["resumes"] += tag == RESUME
+            if vouch_of(event["message"]):
+                self.counts["vouches"] += 1
+                session.vouched_at = self._t
+            origin = fields[4] if tag == RESUME and len(fields) > 4 else None
+            if session.admitted_at < self._doubt_since.get(origin, -inf):  # it left before it had vouched there
+                self._unvouched_at[event["phone"]] = self._t
             position = fields[2] if tag == RESUME else 0
             link.unanswered[fields[0]].append(Request(session.held, self._newest_epoch[link.cell], position))
 
@@ -283,6 +335,8 @@ class RecordCheck:
         session = self._tickets.get((phone, ticket))
         if tag == ACK and event.get("size", 0) % ACK_BYTES:
             self._broken("padding", f"{who} got an ack of {event['size']} bytes")
+        if tag in (ADMIT, ACK) or (tag == ERROR and fields[1] == "unknown_session"):
+            self._check_doubt(who, link, session, "unknown_session" if tag == ERROR else "an answer")
         if tag in (REFUSE, ERROR):
             self.counts["refusals"] += tag == REFUSE
             self.counts["missing_texts"] += fields[1] == "missing_text"
@@ -328,7 +382,7 @@ class RecordCheck:
     def _admit(self, who, link, ticket, session, session_id):
         if session.id not in (None, session_id) or self._owners.setdefault(session_id, session) is not session:
             self._broken("session_id", f"{who} was given the id {session_id}")
-        session.id = session.id or session_id
+        session.id, session.admitted_at = session.id or session_id, self._t
         request = link.answering[ticket] = self._take_request(link, ticket)
         if request and link.epoch < request.newest_epoch:
             self._broken("deposed", f"{who} was admitted in epoch {link.epoch}, after {request.newest_epoch} served")

@@ -172,7 +172,7 @@ class Combinations(Faults):
             await self.any_loss()(heir)
 
     async def lose_home_as_it_returns(self):
-        home, deadline = self.cell, time.monotonic() + 25
+        home, deadline = self.fleet.home(self.cell), time.monotonic() + 25
         await self.crash(home, outage=partial(self.wait, 2, 3))
         while await self.leader() != home and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
@@ -198,8 +198,10 @@ class Combinations(Faults):
 
     async def move_home_and_lose_it(self):
         """The cell's candidates shift round the ring while its primary fails."""
-        for home in self.rng.choice([number for number in self.everyone if number != self.cell]), self.cell:
-            self.fleet.set_home(self.cell, home)
+        usual = self.fleet.home(self.cell)
+        cell = self.cell
+        for home in self.rng.choice([number for number in self.everyone if number != usual]), usual:
+            self.fleet.set_home(cell, home)
             await self.command("reload")
             await self.wait(0, 4)
             await self.play(self.rng.choice(["kill_primary", "wipe_primary", "pause_primary", "partition_primary"]))

@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from .limits import break_limits
+from .mangling import mangle
 
 SETTLE_S = 20
 DRAIN_S = 27
@@ -30,6 +31,7 @@ class Faults:
             "rollback": partial(self.crash, damage="rollback"),
             "corrupt": partial(self.crash, damage="corrupt"),
             "misspell": partial(self.crash, damage="misspell"),
+            "mangle": partial(self.crash, damage="mangle"),
             "pause": self.pause,
             "partition": partial(self.partition, sends=False, hears=False),
             "mute": partial(self.partition, sends=False, hears=True),
@@ -39,7 +41,7 @@ class Faults:
         for name, fault in singles.items():
             deck[f"{name}_primary"] = lambda fault=fault: fault(self.primary)
             deck[f"{name}_standby"] = lambda fault=fault: fault(self.standbys[0])
-        others = [self.power_cut, self.power_cut_bad_disk, self.power_cut_one_stays_down, self.two_at_once]
+        others = [self.power_cut, self.power_cut_bad_disk, self.two_at_once]
         others += [self.during_catch_up, self.pause_in_turn, self.stale_standby, self.cut_one_wire]
         others += [self.rolling_restart, self.drop_phones, self.rude_phones]
         others += [self.restart_shaper] if self.fleet.shapers else []
@@ -67,6 +69,9 @@ class Faults:
         if not members:
             self.record("trouble", what=f"a cell lacks a primary or a standby {SETTLE_S} s after the last repair")
         return members
+
+    def expect(self, check, what, got, due):
+        self.record("expect", check=check, what=what, got=got, due=due)
 
     @contextlib.contextmanager
     def fault(self, kind, servers=(), stops=False, **keys):
@@ -96,6 +101,8 @@ class Faults:
             content = bytearray((data / "lineage.json").read_bytes())
             content[self.rng.choice([at for at, byte in enumerate(content) if byte in b"23456789"])] ^= 1
             (data / "lineage.json").write_bytes(content)
+        if how == "mangle":
+            self.record("mangled", server=number, files=mangle(self.rng, data))
         for path in sorted(filter(Path.is_file, data.rglob("*"))) if how == "corrupt" else ():
             content = bytearray(path.read_bytes())
             for _ in range(self.rng.choice([3, 30, 300]) if content else 0):
@@ -131,7 +138,7 @@ class Faults:
             await self.outage()
             self.fleet.wires.heal(reset=False)
 
-    async def power_cut(self, bad_disk=None, stays_down=None):
+    async def power_cut(self, bad_disk=None, stays_down=()):
         victim = self.rng.choice([self.primary, *self.standbys])
         if bad_disk == "rollback":
             await self.keep_old_copy(victim)
@@ -140,23 +147,11 @@ class Faults:
             self.damage(victim, bad_disk)
             await self.wait(0.1, 1)
             for number in self.everyone:
-                if number != stays_down:
+                if number not in stays_down:
                     self.fleet.servers[number].start()
 
     async def power_cut_bad_disk(self):
         await self.power_cut(bad_disk=self.rng.choice(["wipe", "rollback"]))
-
-    async def power_cut_one_stays_down(self):
-        """A cell acknowledges nothing until its last candidate is back. Any other cell earns no time by that wait."""
-        late = self.rng.choice([self.primary, self.standbys[0]])
-        cells = [cell for cell in range(len(self.fleet.layout.phones)) if late in self.fleet.candidates(cell)]
-        with self.fault("candidate_away", stops=True, cells=cells):
-            await self.power_cut(stays_down=late)
-            self.record("must_wait", cells=cells)
-            await self.wait(5.2, 6)
-            self.record("must_wait", cells=[])
-            self.fleet.servers[late].start()
-        await self.wait(5.2, 6)  # so that no later fault can excuse a late resume
 
     def two_down(self):
         """With three servers, losing two leaves nobody to stand by."""

@@ -21,11 +21,18 @@ from . import credentials
 from .cell_records import EtcdRecords, SqliteRecords
 from .corpus import samples
 from .credentials import DRAFTCELL
+from .provider import Provider
 from .proxy import Wires
 
 START_S = 40
 CANDIDATES = 8  # with two standbys
 CACHED_MODEL = {"fixed_ms": 16.0, "per_sequence_ms": 0.05, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "jitter": 0.1}
+
+
+def environment(program, folder):
+    """An older release must not find this one's source."""
+    paths = program == DRAFTCELL and os.environ.get("PYTHONPATH"), folder / "site", Path(__file__).parents[1]
+    return os.environ | {"PYTHONPATH": os.pathsep.join(map(str, filter(None, paths))), "XDG_CACHE_HOME": str(folder)}
 
 
 class Process:
@@ -35,8 +42,7 @@ class Process:
         self._child = None
 
     def start(self):
-        paths = os.environ.get("PYTHONPATH"), self.folder / "site", Path(__file__).parents[1]
-        env = os.environ | {"PYTHONPATH": os.pathsep.join(map(str, filter(None, paths)))}
+        env = environment(self.command[0], self.folder)
         with (self.folder / f"{self.name}.log").open("ab") as log:
             self._child = subprocess.Popen(self.command, cwd=self.folder, env=env, stdout=log, stderr=log)
 
@@ -54,15 +60,26 @@ class Process:
             self._child.wait()
             self._child = None
 
+    @property
+    def running(self):
+        return self._child is not None and self._child.poll() is None
+
     def children(self):
-        return psutil.Process(self._child.pid).children()
+        return psutil.Process(self._child.pid).children(recursive=True) if self.running else []
 
     def family(self):
         return [psutil.Process(self._child.pid), *self.children()]
 
     def writers(self):
         """The processes that commit its appends, which stand in for its disk."""
-        return [child for child in self.children() if any("writer" in word for word in child.cmdline()[1:])]
+        return self.children_named("writer")
+
+    def children_named(self, name):
+        found = []
+        for child in self.children():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                found += [child] * any(name in word for word in child.cmdline()[1:])
+        return found
 
     def exit_code(self):
         return self._child.poll() if self._child else None
@@ -83,7 +100,7 @@ class Fleet:
         self.layout, self.seed, self.folder = layout, seed, folder
         # A loopback address of its own keeps a dead server's port from going to another program.
         self.host = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}.1"
-        self.wires = Wires()
+        self.wires, self.program, self.provider = Wires(), layout.released or DRAFTCELL, None
         self.servers, self.shapers, self.etcd = [], [], []
         self._free = (port for port in range(layout.first_port, layout.first_port + 300) if self._is_free(port))
         self._ports = [list(itertools.islice(self._free, 3)) for _ in range(layout.servers)]
@@ -125,6 +142,8 @@ class Fleet:
             settings["model"] |= {"max_batch": 16, "fixed_ms": 100.0}
         if self.layout.fast:
             settings["model"] |= {"max_batch": 4, "fixed_ms": 1.5}
+        if self.layout.hub:
+            settings["model"]["max_batch"] = 128
         if self.layout.etcd:
             self._add_etcd()
             settings["records"] = {"etcd": self._etcd_urls}
@@ -133,15 +152,19 @@ class Fleet:
             credentials.name_authorities(self.folder, self._authority)
             credentials.issue(self.folder, self.host, self._authority)
             settings |= credentials.SETTINGS
+        if self.layout.provider:
+            self.provider = Provider(self.folder, self.host, next(self._free))
+            await self.provider.start()
+            settings["riders"] = self.provider.settings
         if self.layout.corpus:
             self.new_corpus(rng)
         record("prefixes", texts=self.new_prefixes(rng))
-        await self._hand_out()
+        await self.hand_out()
         self._ssl = credentials.trust(self.folder)
         connector = aiohttp.TCPConnector(ssl=self._ssl)
         self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=0.5))
         for n in range(self.layout.servers):
-            command = [DRAFTCELL, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
+            command = [self.program, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
             for peer, ports in enumerate(self._ports):
                 if peer != n:
                     await self.wires.lay(n, peer, self.host, via := next(self._free), ports[1])
@@ -160,18 +183,27 @@ class Fleet:
             process.kill()
         self.wires.close()
         await self._http.close()
+        if self.provider:
+            await self.provider.stop()
 
     def cut_power(self):
+        children = [child for server in self.servers for child in server.children()]
         for server in self.servers:
             server.signal(signal.SIGKILL)
+        for child in children:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.kill()
         for server in self.servers:
             server.kill()
 
     async def command(self, *words):
         """Run an operator's command, and return its exit code and what it printed."""
-        options = {"cwd": self.folder, "env": os.environ | {"DRAFTCELL_FLEET": "fleet.toml"}}
+        options = {
+            "cwd": self.folder,
+            "env": environment(self.program, self.folder) | {"DRAFTCELL_FLEET": "fleet.toml"},
+        }
         child = await asyncio.create_subprocess_exec(
-            DRAFTCELL, *words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
+            self.program, *words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
         )
         output = (await child.communicate())[0].decode()
         return child.returncode, output
@@ -190,9 +222,11 @@ class Fleet:
         (self.folder / "new-corpus").replace(self.folder / "corpus.jsonl")
         self._change(corpus="corpus.jsonl")
 
+    def home(self, cell):
+        return int(self._settings["cells"][cell]["home"][1:])
+
     def candidates(self, cell):
-        home = int(self._settings["cells"][cell]["home"][1:])
-        return {(home + step) % len(self.servers) for step in range(CANDIDATES)}
+        return {(self.home(cell) + step) % len(self.servers) for step in range(CANDIDATES)}
 
     def set_home(self, cell, number):
         self._settings["cells"][cell]["home"] = f"s{number}"
@@ -206,13 +240,13 @@ class Fleet:
         credentials.name_authorities(self.folder, old, new)
         self._ssl.load_verify_locations(self.folder / "ca.pem")
         self._change(other_secret_files=[name])
-        yield asyncio.gather(self._new_secret(name), self._hand_out(sign=False))
+        yield asyncio.gather(self._new_secret(name), self.hand_out(sign=False))
         credentials.issue(self.folder, self.host, new)
         self._change(secret_file=name, other_secret_files=[was])
-        yield self._hand_out()
+        yield self.hand_out()
         credentials.name_authorities(self.folder, new)
         self._change(other_secret_files=[])
-        yield self._hand_out(sign=False)
+        yield self.hand_out(sign=False)
 
     async def new_etcd(self):
         for member in self.etcd:
@@ -233,20 +267,27 @@ class Fleet:
             subprocess.run, [DRAFTCELL, "secret", name], cwd=self.folder, check=True, capture_output=True
         )
 
-    async def _hand_out(self, sign=True):
+    async def hand_out(self, sign=True):
         """Give the phones their credentials, in a file that they watch."""
         self._change()
         if sign:
-            self.names = [*map(str, range(sum(self.layout.phones))), "rude"]
+            self.names = riders = [*map(str, range(sum(self.layout.phones))), "rude"]
         if sign and self.layout.secure:
             self.names = (await self.command("token", "phone", *self.names))[1].split()
             self._headers = {"Authorization": f"Bearer {await self.credential('check', 'metrics')}"}
+        if sign and self.provider:
+            self.names = [self.provider.token(name) for name in riders]
         (self.folder / "new-names").write_text("\n".join(self.names))
         (self.folder / "new-names").replace(self.folder / "names")
 
     async def statuses(self):
         urls = [f"http{self._s}://{self.host}:{ports[2]}/status" for ports in self._ports]
         return await asyncio.gather(*(self._json(url, headers=self._headers) for url in urls))
+
+    async def admin_answer(self, number, token):
+        url = f"http{self._s}://{self.host}:{self._ports[number][2]}/status"
+        async with self._http.get(url, headers={"Authorization": f"Bearer {token}"}, timeout=5) as response:
+            return response.status
 
     async def hears_peers(self, number):
         with contextlib.suppress(OSError):
@@ -308,21 +349,22 @@ class Fleet:
             return True
         return False
 
-    def _address(self):
+    def address(self):
         return f"{self.host}:{next(self._free)}"
 
     def _add_cell(self, cell):
+        entry = {"id": cell, "home": "s0" if self.layout.hub else f"s{cell}"}
         if not self.layout.shaped:  # the server then holds each phone to its share, which these phones ignore
-            return {"id": cell, "home": f"s{cell}", "capacity_mbit_s": 200.0}
-        command = [DRAFTCELL, "shaper", "--fleet", "fleet.toml", "--cell", cell, "--listen", self._address()]
+            return entry | {"capacity_mbit_s": 200.0}
+        command = [self.program, "shaper", "--fleet", "fleet.toml", "--cell", cell, "--listen", self.address()]
         command += ["--history", f"shares{cell}.jsonl"]
         self.shapers.append(Process(f"shaper{cell}", command, self.folder))
-        return {"id": cell, "home": f"s{cell}", "shaper": self._address()}
+        return entry | {"shaper": self.address()}
 
     def _add_etcd(self):
-        peers = {f"etcd{n}": f"http://{self._address()}" for n in range(3)}
+        peers = {f"etcd{n}": f"http://{self.address()}" for n in range(3)}
         for name, peer in peers.items():
-            self._etcd_urls.append(f"http://{self._address()}")
+            self._etcd_urls.append(f"http://{self.address()}")
             flags = {
                 "name": name,
                 "data-dir": name,

@@ -136,11 +136,11 @@ class Moments(Pool):
 
     async def leave_home(self):
         """Return the server that leads the cell as its home starts again."""
-        await self.crash(self.cell, outage=partial(self.wait, 3, 4))
+        await self.crash(self.fleet.home(self.cell), outage=partial(self.wait, 3, 4))
         return await self.leader()
 
     async def lose_at_swap_home(self):
-        if (heir := await self.leave_home()) not in (None, self.cell):
+        if (heir := await self.leave_home()) not in (None, self.fleet.home(self.cell)):
             await self.strike_at_swap(heir)
 
     async def go_home(self):
@@ -150,7 +150,7 @@ class Moments(Pool):
             await asyncio.sleep(0.2)
             if self.rng.random() < 0.04:
                 self.radio.train(self.other_cell(), self.cell, 20)
-            return await self.leader() == self.cell
+            return await self.leader() == self.fleet.home(self.cell)
 
         await self.leave_home()
         since = time.monotonic()
@@ -163,7 +163,8 @@ class Moments(Pool):
             self.radio.train(self.other_cell(), self.cell, 40)
 
     def first_two(self):
-        return self.primary, min(self.standbys, key=lambda number: (number - self.cell) % len(self.everyone))
+        home = self.fleet.home(self.cell)
+        return self.primary, min(self.standbys, key=lambda number: (number - home) % len(self.everyone))
 
     async def train_to_heir(self):
         """The heir has had time to fill with new sessions."""

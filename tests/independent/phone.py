@@ -9,7 +9,22 @@ from msgspec import msgpack
 
 from .drafts import drafts, packed, tree_drafts
 from .radio import DOWN, UP
-from .record import ACK, ADMIT, ALIVE, DRAFT, ERROR, HELLO, LEAVE, LOST, PREFIXES, REFUSE, RESUME, STATUS, is_relayed
+from .record import (
+    ACK,
+    ADMIT,
+    ALIVE,
+    DRAFT,
+    ERROR,
+    HELLO,
+    LEAVE,
+    LOST,
+    PREFIXES,
+    REFUSE,
+    RESUME,
+    STATUS,
+    doubt_of,
+    is_relayed,
+)
 from .target import follow, text_hash
 from .texts import Text
 
@@ -29,6 +44,9 @@ class Session:
     text: Text | None = None
     kind: str = "unique"
     false_hash: int | None = None
+    acked: int = 0  # more than it holds, if acks came after the rider had looked away
+    terms: set = field(default_factory=set)  # to which it was sent
+    admitted_in: tuple = ()
 
 
 @dataclass(eq=False)
@@ -41,6 +59,7 @@ class Link:
     closed: bool = False
     stalled_until: float = 0
     epoch: int = 0
+    term: tuple = ()  # its cell, epoch and doubt, while it serves
     first: str = ""  # of the servers in its last status
     relayed: bool = False
     relay_asked_at: float = 0
@@ -69,6 +88,8 @@ class Phone:
         self.sent_at = self.token_at = 0.0
         self.answered, self.over = asyncio.Event(), asyncio.Event()
         self.draft_timer = None
+        self.vouches = number % 5 != 0  # the others are phones of 0.4.0
+        self.tickets, self.vouching_in = {}, ()
 
     def note(self, event, **keys):
         self.crowd.record(event, phone=self.number, **keys)
@@ -76,6 +97,7 @@ class Phone:
     def attend(self, session, why, *, claim=None, expect=None, same_ticket=False):
         """Ask for a session or resume it, and go on doing so on each new primary."""
         self.ticket += not same_ticket
+        self.tickets[self.ticket] = session
         self.session, self.claim, self.token_at = session, claim, time.monotonic()
         self.primary_heard_at = max(self.primary_heard_at, self.token_at - LOST_S)  # it was not waiting before
         self.admitted = False
@@ -99,14 +121,23 @@ class Phone:
             return
         session, rng = self.session, self.rng
         moving = session.home not in (None, self.cell)
+        waited_ms = int((time.monotonic() - self.token_at) * 1000)
+        if vouch := self._vouch():
+            shown = [
+                session.held,
+                waited_ms,
+                session.home if moving else None,
+                text_hash(session.answer[: session.held]),
+            ]
+            ask = session.text.ask(self.ticket, *session.request[1:])
+            message = [*([RESUME, self.ticket, session.id, *shown] if session.id else ask), vouch]
         # Asking again for a reply that has no token yet is what a phone that was never admitted does.
-        if session.id is None or (session.held and self.claim is None and not moving and rng.random() < 0.1):
+        elif session.id is None or (session.held and self.claim is None and not moving and rng.random() < 0.1):
             message = session.text.ask(self.ticket, *session.request[1:])
         else:
             position = self.claim
             if position is None:
                 position = session.held if rng.random() < 0.5 else rng.randint(0, session.held)
-            waited_ms = int((time.monotonic() - self.token_at) * 1000)
             message = [RESUME, self.ticket, session.id, position, waited_ms, session.home if moving else None]
             if session.false_hash is not None:
                 message.append(session.false_hash)
@@ -121,6 +152,24 @@ class Phone:
             for link in self.links:
                 if link.server != self.primary.server:
                     self.send(link, message)
+                    session.terms |= {link.term} - {()}
+
+    def _vouch(self):
+        """What to vouch with, under a new ticket if need be, or 0. Once cleared, it tries earlier positions again."""
+        session, term = self.session, self.primary.term
+        cell, epoch, doubt = term
+        rivals = [each for each in session.terms - {term} if each[0] == cell and each[1] >= epoch]
+        session.terms.add(term)
+        if not doubt or session.admitted_in == term:
+            return 0
+        if not (self.vouches and session.answer) or rivals or session.acked > session.held:
+            self.note("cannot_vouch")
+            return 0
+        if self.vouching_in != (self.ticket, term):
+            self.note("new_ticket", old=self.ticket, ticket=self.ticket + 1)
+            self.ticket += 1
+            self.tickets[self.ticket], self.vouching_in = session, (self.ticket, term)
+        return doubt
 
     def set_cut(self, cut):
         if cut != self.cut:
@@ -276,10 +325,12 @@ class Phone:
         if tag == PREFIXES:
             self.version, self.prefixes = fields[:2]
             return
+        if tag == ACK and fields[2]:
+            self.tickets[fields[0]].acked = max(self.tickets[fields[0]].acked, fields[1] + len(fields[2]))
         if not self.session or fields[0] != self.ticket:
             return
         if tag == ADMIT:
-            self.session.id, self.session.home = fields[1], self.cell
+            self.session.id, self.session.home, self.session.admitted_in = fields[1], self.cell, link.term
             link.timed_at, self.admitted = 0, True
             if link is self.primary:
                 self.retry_at = None
@@ -309,7 +360,7 @@ class Phone:
 
     def _status(self, link, fields):
         epoch, serving, servers = fields[:3]
-        link.epoch = epoch
+        link.epoch, link.term = epoch, (self.cell, epoch, doubt_of(fields)) if serving else ()
         if servers and (link is self.primary or not self.primary or epoch > self.epoch):
             self.members[self.cell] = [self.crowd.urls.index(url) for url in servers]
         relay_ended = link.relayed and not is_relayed(fields)

@@ -69,9 +69,9 @@ class Pool(Ailments):
 
     async def lose_host_at_home(self):
         """The cell is home again, its sessions are still away, and their host returns with an old disk."""
-        await self.crash(self.cell, outage=partial(self.wait, 3, 4))
+        await self.crash(self.fleet.home(self.cell), outage=partial(self.wait, 3, 4))
         deadline = time.monotonic() + 25
-        while await self.leader() != self.cell and time.monotonic() < deadline:
+        while await self.leader() != self.fleet.home(self.cell) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
         await self.crash(await self.busiest_host(), self.rng.choice(["kill", "wipe", "rollback"]))
 

@@ -7,12 +7,20 @@ import msgspec
 
 HELLO, ASK, RESUME, DRAFT, ALIVE, LEAVE = range(6)
 STATUS, ADMIT, ACK, REFUSE, ERROR = range(16, 21)
-COMPOSE, PREFIXES = 8, 24
+COMPOSE, FIND, PREFIXES, FOUND = 8, 9, 24, 25
 LOST = [ALIVE, None, 0, True]
 
 
 def is_relayed(status_fields):
     return status_fields[7:8] == [True]
+
+
+def doubt_of(status_fields):
+    return sum(status_fields[8:9])
+
+
+def vouch_of(message):
+    return sum(message[{ASK: 3, COMPOSE: 5, RESUME: 7}[message[0]] :])
 
 
 class Violation(NamedTuple):

@@ -1,6 +1,7 @@
 """One run: start a fleet and a crowd, play faults from a seed, cut the power, read every session back."""
 
 import asyncio
+import contextlib
 import math
 import multiprocessing
 import os
@@ -8,9 +9,10 @@ import random
 import time
 from dataclasses import dataclass
 
+from .callers import Gateway
 from .crowd import run_crowd
 from .fleet import Fleet
-from .moments import Moments
+from .operations import Operations
 from .radio import Radio
 from .record import Recorder, read, write
 
@@ -36,6 +38,10 @@ class Layout:
     corpus: bool = False
     long_texts: bool = False  # so that no verifier could prefill a cell's text in time
     may_refuse: bool = False  # the cell cannot hold its crowd
+    hub: bool = False  # one server is every cell's home, and runs workers
+    provider: bool = False  # riders' tokens come from an identity provider
+    callers: int = 0  # of a gateway that is given one URL
+    released: str = ""  # an older release's command, from which the fleet is upgraded
     first_port: int = 24000
 
     @property
@@ -66,7 +72,8 @@ async def run(layout, seed, for_s, folder, only=()):
             crowds.append(spawn.Process(target=run_crowd, args=(*arguments, part), daemon=True))
             crowds[-1].start()
         await asyncio.sleep(5)
-        await _play(Moments(fleet, rng, record, radio), for_s, only)
+        async with Gateway(fleet, record, origin) if layout.callers else contextlib.nullcontext():
+            await _play(Operations(fleet, rng, record, radio), for_s, only)
         read_back.set()
         await asyncio.gather(*(asyncio.to_thread(crowd.join, READ_BACK_S) for crowd in crowds))
         if any(crowd.exitcode != 0 for crowd in crowds):
@@ -92,6 +99,8 @@ async def _watch_machine(record):
 
 
 async def _play(faults, for_s, only):
+    if faults.fleet.layout.released:
+        await faults.upgrade()
     end, hand = time.monotonic() + for_s, []
     while time.monotonic() < end:
         if not hand:

@@ -91,6 +91,29 @@ def test_an_answer_may_be_to_a_resume_that_was_sent_before_the_server_said_that_
     assert found(early | {"saved": ack(4.2, 1, 1, 2)}) == {"lost"}
 
 
+def call(wrong, times):
+    return event(19, "call", route="/v1/responses", cell=0, outcome="replies", wrong=wrong, times=times)
+
+
+IN_DOUBT = {
+    "doubt": event(3, "must_doubt", cells=[0]),
+    "spare": event(3.5, "open", link=1, server=1, cell=0),
+    "resume": send(4.1, 1, RESUME, 1, "id", 1, 0, None, None, 77),
+    "over": event(10, "must_doubt", cells=[]),
+}
+ABSENCE = {
+    "away": fault(3, []) | {"kind": "absence"},
+    "back": fault(10, [], "repair") | {"kind": "absence"},
+    "last": ack(14.9, 1, 3, 5, 2),
+}
+UNVOUCHED = {"unvouched": event(4, "cannot_vouch")}
+
+
+@pytest.mark.parametrize("changes", [IN_DOUBT, ABSENCE | UNVOUCHED], ids=["vouches", "waits"])
+def test_a_phone_in_doubt_vouches_or_waits(changes):
+    assert found(changes) == set()
+
+
 PLANTED = {
     "a wrong token": ("exact", {"first": recv(1, 0, ACK, 1, 0, [1102, 5], 0, 0, [])}),
     "a token after the end": ("exact", {"stored": recv(20, 1, ACK, 2, 0, [*TOKENS, 9], 2, 0, [])}),
@@ -182,6 +205,22 @@ PLANTED = {
         "stopped",
         {"a": event(3, "must_wait", cells=[0]), "spare": event(3.5, "open", link=1, server=1, cell=0)},
     ),
+    "an unvouched answer in doubt": ("doubt", IN_DOUBT | {"resume": send(4.1, 1, RESUME, 1, "id", 1)}),
+    "an error in doubt": ("doubt", IN_DOUBT | {"over": None}),
+    "an absence earns nothing for a phone that vouches": ("resume", ABSENCE),
+    "a slow resume after an absence": ("resume", ABSENCE | UNVOUCHED | {"last": ack(15.1, 1, 3, 5, 2)}),
+    "a waiting phone's session expires": (
+        "lost",
+        ABSENCE
+        | UNVOUCHED
+        | {
+            "start": event(0, "start", model_seed=1, retention_s=9),
+            "last": event(14, "gave_up", ticket=1, code="unknown_session"),
+        },
+    ),
+    "a wrong stream": ("gateway", {"a": call("other text", [])}),
+    "a slow stream": ("progress", {"a": call(False, [10, 12.1])}),
+    "a wrong exit code": ("exit_code", {"a": event(9, "expect", check="exit_code", what="erase", got=0, due=3)}),
     "another phone's cut earns nothing": ("progress", {"fault": event(3, "cut", server=0, relays=True, phone=1)}),
     "a slow relay": ("resume", {"fault": event(3, "cut", server=0, relays=True), "last": ack(8.1, 1, 3, 5, 2)}),
     "an ack that is not padded": ("padding", {"first": ack(1, 0, 0, 2) | {"size": 31}}),

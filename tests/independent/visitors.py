@@ -65,3 +65,12 @@ class Visitor:
                 await socket.send_bytes(msgpack.encode([LEAVE]))
                 return "served"
         return None
+
+
+async def first_answer(fleet, number, message):
+    """A server's first message on a new link, or the reason with which it closed that."""
+    connector = aiohttp.TCPConnector(ssl=trust(fleet.folder))
+    async with aiohttp.ClientSession(connector=connector) as http, http.ws_connect(fleet.urls[number]) as socket:
+        await socket.send_bytes(msgpack.encode(message))
+        frame = await socket.receive(ANSWER_WITHIN_S)
+        return msgpack.decode(frame.data) if frame.type is aiohttp.WSMsgType.BINARY else frame.extra or "closed"
