@@ -231,6 +231,7 @@ class Write(Step):
     lines: Lines | None = None  # those that have changed
     waits: Waits = {}  # likewise
     cleared: list[bytes] = []  # among the pieces' sessions, in a cell that is in doubt
+    early: bool = False  # acks may rest on this write, although the standby has yet to get the archive
 
 
 class Confirm(Step):

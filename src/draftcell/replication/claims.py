@@ -50,7 +50,7 @@ class Poll:
     gone: frozenset[str] | None = None  # if an operator has asked for a recovery: the servers to go on without
     sure: bool = True  # the store has lost no swap, as far as `stored`
     all_heard_s: float = 0.0  # for which it has not been `short`
-    emptied: bool = False  # this process dropped its copy, and has not caught up since
+    emptied: bool = False  # this process dropped its copy or was counted early, and has not caught up since
     outsiders: tuple[str, ...] = ()  # servers that are no candidates, and that a founding has yet to hear
     date_s: float = 0.0  # by this server's clock, which may be wrong
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered

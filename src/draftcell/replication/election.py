@@ -121,7 +121,7 @@ class Election:
             context.gone,
             stored.sure,
             all_heard_s=now - max(self._short_at, self._began_at),
-            emptied=context.copy.discarded and not context.copy.whole,
+            emptied=context.copy.early or (context.copy.discarded and not context.copy.whole),
             date_s=context.clock.date(),
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2

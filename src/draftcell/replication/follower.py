@@ -37,7 +37,9 @@ class Follower:
         self.log_at = now  # when its catch-up will have gone on long enough to be logged
         self.in_step_seq = 0  # the first write that left it with everything
         self.in_step_at = now
-        self.confirmed = 0  # it has everything up to this write
+        self.early_seq = inf  # the first write of this catch-up that left it with every running session
+        self.given: set[bytes] = set()  # the sessions that it has been sent whole since then
+        self.confirmed = 0  # it has every write up to this one
         self.fresh_at = -inf  # when that write was sent
         self.doubted_version = 0  # of the record, which must change before it is sure of the store
         self._owed: deque[tuple[int, float]] = deque()  # later writes, and when they were made
@@ -45,6 +47,11 @@ class Follower:
     @property
     def confirming(self) -> bool:
         return self.stage == Stage.IN_STEP and self.confirmed >= self.in_step_seq
+
+    @property
+    def backing(self) -> bool:
+        """Acks may rest on it."""
+        return self.confirming or self.confirmed >= self.early_seq
 
     @property
     def catching_up(self) -> bool:
@@ -76,9 +83,10 @@ class Follower:
 
     def restart(self, call_at: float) -> None:
         self.stage, self.sync, self.call_at, self.catch_up = Stage.CALLING, 0, call_at, None
+        self.early_seq, self.given = inf, set()
 
     def owe(self, seq: int, now: float) -> None:
-        if not self._owed or (self.stage == Stage.IN_STEP and len(self._owed) < MOST_OWED):
+        if not self._owed or ((self.stage == Stage.IN_STEP or seq >= self.early_seq) and len(self._owed) < MOST_OWED):
             self._owed.append((seq, now))
 
     def confirm(self, seq: int, sent_at: float) -> None:

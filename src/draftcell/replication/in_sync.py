@@ -75,8 +75,8 @@ class InSyncSet:
         fit = {f.member: f for f in self._confirming if f.name not in self.late and f.member is not None}
         self.joining = [member for member in fit if member not in bound and member.name in self.preferred]
         if any(member in fit for member in bound):
-            self.joining = [member for member in self.joining if member.name not in self._unsteady]
-        # A newcomer is awaited first. Nobody is listed until it has all that was shown.
+            self.joining = [m for m in self.joining if m.name not in self._unsteady and fit[m].confirming]
+        # A newcomer is awaited first. Nobody is listed until it has confirmed all that was shown.
         ready = [member for member in self.joining if fit[member].confirmed >= released]
         kept = [member for member in (*bound, *ready) if member.name not in self.late and not self._restarted(member)]
         if not kept or not all(member in fit and fit[member].confirmed >= released for member in kept):
@@ -91,7 +91,9 @@ class InSyncSet:
         if self._context.standbys > 1:
             reserve = self._reserve([self._context.me, *kept], record.reserve) if skips else None
         else:
-            reserve = self._reserve_in_step([member for member in fit if member not in kept], record.reserve)
+            reserve = self._reserve_in_step(
+                [member for member in fit if member not in kept and fit[member].confirming], record.reserve
+            )
             # A reserve is dropped first, so that it can still stand in if that swap fails.
             skips = skips or reserve is not None or record.reserve is not None
         return replace(record, standbys=standbys, quorum=0, skips=skips, reserve=reserve)
@@ -100,7 +102,7 @@ class InSyncSet:
         """Lateness is judged against another follower, so a primary that is cut off or was paused evicts nobody."""
         trip_s = {name: self._context.longest_round_trip_s([name]) for name in self.followers}
         followers = self.followers.values()
-        confirming = [f for f in followers if f.confirming and now - f.fresh_at < FRESH_S + trip_s[f.name]]
+        confirming = [f for f in followers if f.backing and now - f.fresh_at < FRESH_S + trip_s[f.name]]
         freshest = max((follower.fresh_at for follower in confirming), default=-inf)
         nearest_s = min((trip_s[follower.name] for follower in confirming), default=0.0)
         # At the start of an epoch all catch up together, and one is late only by as much as it trails the first.

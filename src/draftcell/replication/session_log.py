@@ -46,6 +46,7 @@ class SessionLog:
         self.in_step_seq = 0  # and up to which write. It is saved only along with other changes.
         self.removed: Removal | None = None  # if it was dropped with its cell, until it is whole again
         self.discarded = False  # by this process, which a record may still list
+        self.early = False  # a record may list this process, although it has yet to get the archive
         self.retention_s = retention_s
         self.written = 0
         self.synced = 0
@@ -84,6 +85,7 @@ class SessionLog:
     def in_step(self, epoch: int, seq: int) -> None:
         """It now has all that this primary had, up to that write."""
         self.whole, self.in_step_epoch, self.in_step_seq, self.removed = True, epoch, seq, None
+        self.early = False
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""

@@ -109,7 +109,11 @@ class Standby:
 
     def _holdings(self, compare: peer.Compare) -> peer.Holdings:
         copy = self._copy
-        return replace(catch_up.holdings(copy.table, copy.whole, compare), progress=copy.progress, removed=copy.removed)
+        return replace(
+            catch_up.holdings(copy.table, copy.whole and not copy.early, compare),
+            progress=copy.progress,
+            removed=copy.removed,
+        )
 
     def _heard(self, message: peer.Lead | peer.Write) -> None:
         if message.record.newer_than(self._copy.record):
@@ -145,10 +149,12 @@ class Standby:
             self._copy.meet(write.lines or {}, write.waits)
         table.follow(write.clock)
         merged = [piece for piece in write.pieces if table.merge(piece)]
+        lacking = len(merged) < len(write.pieces) or (write.early and not all(map(table.has, merged)))
+        if lacking and (write.in_step or write.early):
+            self._copy.save(merged)
+            return False
+        self._copy.early |= write.early
         if write.in_step:
-            if len(merged) < len(write.pieces):
-                self._copy.save(merged)
-                return False
             self.in_step, self._needed = True, False
             self._copy.in_step(write.epoch, write.seq)
             table.cleared |= dict.fromkeys(write.cleared, write.clock)

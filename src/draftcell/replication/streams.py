@@ -5,9 +5,13 @@
 Writes stream from the start of the catch-up, which fills the gaps behind them and so never holds an ack. Any message
 may be lost, and the conversation then starts again from Lead. An epoch's first Compare does not wait for Join, since
 phones are waiting.
+
+A cell that has lost all of its standbys does not wait for a new one to take the archive. It sends that one each running
+session whole, and counts its confirmations **early**. Until it has the rest, that process is of no use to a takeover.
 """
 
 from functools import partial
+from math import inf
 from typing import TYPE_CHECKING
 
 from draftcell.protocol import peer
@@ -15,7 +19,7 @@ from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
-from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S
+from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, LIVE_S
 from draftcell.sessions import lines, waits
 
 if TYPE_CHECKING:
@@ -34,6 +38,7 @@ class Streams:
         self._table = primary.table
         self._told_lines, self._told_waits = primary.table.lines, primary.table.waits
         self._syncs = 0
+        self._hurried: set[Member | None] = set()  # that were counted early, and still lack the archive
         self._complete = False  # the primary has inherited everything
 
     def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
@@ -50,11 +55,37 @@ class Streams:
             if follower.catch_up is not None:
                 step = (context.cell, self._primary.epoch, follower.sync, self.seq, now)
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock)
-                sent = pieces if follower.fed else []
-                context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared))
+                early = self.seq >= follower.early_seq and follower.stage != Stage.IN_STEP
+                sent = self._from_the_start(follower, pieces) if early else pieces if follower.fed else []
+                context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared, early))
+
+    def _from_the_start(self, follower: Follower, pieces: list[Piece]) -> list[Piece]:
+        """The first of these writes releases all that are held. The clock has hardly moved since those were made."""
+        table, given = self._table, follower.given
+        held = table.touched_since(table.clock - LIVE_S) if self.seq == follower.early_seq else []
+        woken = filter(None, (table.get(piece.session) for piece in pieces if piece.session not in given))
+        whole = {session.id: session.piece(0) for session in (*held, *woken)}
+        following = [piece for piece in pieces if piece.session in given]
+        given.update(whole)
+        return [*whole.values(), *following]
+
+    def _hurry(self, now: float) -> None:
+        """A listed process that has everything is left as it is, since a takeover may need it."""
+        primary, followers = self._primary, self._in_sync.followers.values()
+        if primary.held_s(now) < LATE_S or any(
+            now < each.fresh_at + ABSENT_S and each.confirming for each in followers
+        ):
+            return
+        for follower in (each for each in followers if each.stage == Stage.CATCHING_UP and each.early_seq == inf):
+            unlisted = follower.member in self._hurried or follower.member not in primary.membership.bound
+            if unlisted and follower.fed and follower.catch_up and follower.catch_up.moved_bytes:
+                follower.early_seq = self.seq + 1
+                self._hurried.add(follower.member)
 
     def tick(self, now: float, record: Record, deaf: bool) -> None:
         context, to_merge = self._context, self._in_sync.to_merge
+        if self._complete:
+            self._hurry(now)
         for name, follower in self._in_sync.followers.items():
             if follower.catch_up is not None:
                 silent = now - follower.heard_at > GIVE_UP_S + context.longest_round_trip_s([name])
@@ -84,6 +115,7 @@ class Streams:
         filled = [f for f in self._in_sync.followers.values() if f.stage == Stage.FILLED and f.fed]
         for follower in filled:
             follower.stage, follower.in_step_seq, follower.in_step_at = Stage.IN_STEP, self.seq + 1, now
+            self._hurried.discard(follower.member)
         return bool(filled)
 
     def receive(self, sender: Member, message: peer.FromStandby, now: float) -> None:
@@ -157,6 +189,8 @@ class Streams:
         follower.condition, follower.doubted_version = confirm.condition, confirm.doubted_version
         if follower.stage == Stage.CATCHING_UP and confirm.seq > catch_up.asked_seq:
             follower.restart(now)  # replies come in order, so a step of the catch-up or its answer was lost
-        elif follower.stage == Stage.IN_STEP and confirm.seq >= max(follower.in_step_seq, follower.confirmed):
+            return
+        counts_from = min(follower.early_seq, follower.in_step_seq if follower.stage == Stage.IN_STEP else inf)
+        if confirm.seq >= max(counts_from, follower.confirmed):
             follower.confirm(confirm.seq, confirm.sent_at)
             self._primary.release()

@@ -19,7 +19,7 @@ from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
 from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.session import TOKEN_TYPE, Session
+from draftcell.sessions.session import TOKEN_TYPE, Session, version_of
 
 __all__ = ["Session", "Table"]
 
@@ -125,6 +125,11 @@ class Table:
 
     def contradicts(self, piece: Piece) -> bool:
         return (session := self.get(piece.session)) is not None and session.contradicts(piece)
+
+    def has(self, piece: Piece) -> bool:
+        """After a merge it does, unless its own copy has outranked the piece."""
+        theirs = version_of(piece)
+        return (session := self.get(piece.session)) is None or session.begins_with(theirs.length, theirs.text_hash)
 
     def follow(self, clock: int) -> None:
         """That is the primary's present second, in its line."""

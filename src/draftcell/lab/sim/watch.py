@@ -5,6 +5,7 @@
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
   In a cell that is in doubt, they may lack what only the missing server's disk has.
+  One that says that it has yet to get the archive may lack what was shown before it was listed.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
@@ -84,6 +85,7 @@ class Watch:
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._given_up: Container[Machine] = ()
+        self._early: set[tuple[int, Member]] = set()  # by cell: those that said so when they were last seen running
         self._records: dict[int, Record] = {}
         cluster.on_machine = self._attach
         cluster.store.on_change = self._recorded
@@ -220,12 +222,16 @@ class Watch:
             return  # it landed on a rolled-back record, and vouches for no more than that one did
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
+        self._early.discard((cell, record.primary))
+        for member in self._running().intersection(record.backers):
+            early = self._cluster.machines[member.name].node.copies[cell].early
+            (self._early.add if early else self._early.discard)((cell, member))
         disks = cache(lengths_on_disk)
         present = [each for name, each in self._cluster.machines.items() if name not in record.unmerged]
         for session, (length, shown_at) in list(self._shown[cell].items()):
             owed = shown_at > kept_since and session not in self.erased
             left = max(disks(each, cell).get(session, -1) for each in present) if record.unmerged else length
-            if owed and (short := self._short(cell, session, min(length, left), disks)):
+            if owed and (short := self._short(cell, session, min(length, left), disks, self._early)):
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
     def _forgotten(self, cell: int, record: Record) -> bool:
@@ -250,13 +256,22 @@ class Watch:
         logs = (held.entries for each in machines if each.name not in but and (held := each.folder.contents.get(cell)))
         return filter(None, (entry.record for log in logs for entry in logged(log, Standing)))
 
-    def _short(self, cell: int, session: bytes, length: int, disk: Callable[[Machine, int], Lengths]) -> str:
+    def _short(
+        self,
+        cell: int,
+        session: bytes,
+        length: int,
+        disk: Callable[[Machine, int], Lengths],
+        early: Container[tuple[int, Member]] = (),
+    ) -> str:
         """The members that lack these tokens, if that is more than the record allows."""
         record, machines = self._records[cell], self._cluster.machines
         if record.quorum:  # a recovery's record names disks to be merged, and vouches for none
             return ""
 
         def lacks(member: Member) -> bool:
+            if (cell, member) in early:
+                return False
             machine = machines[member.name]
             emptied = (cell, machine.process) in self.emptied and not machine.node.copies[cell].whole
             if machine.process.alive and machine.member == member and not emptied:
