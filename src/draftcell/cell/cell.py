@@ -175,7 +175,7 @@ class Cell:
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
             floor_tokens_s=round(service.scheduler.controller.floor.tokens_s, 2) if service else None,
             awaited=replica.awaited,
-            missing=list(service.primary.doubt.missing) if service else [],
+            missing=replica.awaited if service and service.primary.doubt.missing else [],
             waiting_sessions=service.primary.doubt.waiting if service else 0,
             median_tokens_s=median,
             slowest_5_percent_tokens_s=slowest,
