@@ -78,7 +78,6 @@ def test_a_rider_resumes_in_a_cell_that_reaches_no_server_of_the_old_one():
     sim.conclude()
 
 
-@known("both-standbys-and-the-reserve-lost", "fair was broken")
 def test_tokens_go_on_when_both_standbys_and_the_reserve_are_lost(monkeypatch):
     writers = {"cell": 0, "count": 25, "prompt_bytes": 16_000, "reply_tokens": 2, "think_s": 0.5, "prefix": "short"}
     sim = running(LONG | {"count": 1}, writers, prefix_bytes={"short": 4}, max_batch=64, servers=5, for_s=15)

@@ -32,6 +32,7 @@ class Held(NamedTuple):
     sent_at: float
     written: int
     release: Callable[[], object] | None
+    pieces: list[Piece]
 
 
 class Occupant(Protocol):
@@ -146,6 +147,9 @@ class Primary:
         """How long the oldest write has been held, besides the round trip that every write takes."""
         return max(0.0, now - self._held[0].sent_at - self.round_trip_s) if self._held else 0.0
 
+    def held_pieces(self) -> list[Piece]:
+        return [piece for held in self._held for piece in held.pieces]
+
     def unconfirmed_s(self, now: float) -> float:
         """The part of that since a standby was listed and in step. A successor would have waited for those too."""
         listed = ((self.in_sync.followers.get(member.name), at) for member, at in self._listed.items())
@@ -159,7 +163,7 @@ class Primary:
         self._streams.write(pieces, record, self._deaf(now), now)
         written = self._copy.save(pieces)
         if release is not None or len(self._held) < MOST_HELD_HEARTBEATS:
-            self._held.append(Held(self._streams.seq, now, written, release))
+            self._held.append(Held(self._streams.seq, now, written, release, pieces))
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
@@ -316,7 +320,7 @@ class Primary:
             return  # a successor would not know of the doubt
         confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
-            self.released, self.fresh_at, _, release = held.popleft()
+            self.released, self.fresh_at, _, release, _ = held.popleft()
             if release is not None:
                 release()
 

@@ -60,11 +60,13 @@ class Streams:
                 context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared, early))
 
     def _from_the_start(self, follower: Follower, pieces: list[Piece]) -> list[Piece]:
-        """The first of these writes releases all that are held. The clock has hardly moved since those were made."""
+        """The first of these writes also releases those that are held, and any tokens that an ack has gathered."""
         table, given = self._table, follower.given
-        held = table.touched_since(table.clock - LIVE_S) if self.seq == follower.early_seq else []
-        woken = filter(None, (table.get(piece.session) for piece in pieces if piece.session not in given))
-        whole = {session.id: session.piece(0) for session in (*held, *woken)}
+        names = [piece.session for piece in pieces if piece.session not in given]
+        if self.seq == follower.early_seq:
+            names += [piece.session for piece in self._primary.held_pieces()]
+            names += [each.id for each in table.touched_since(table.clock - LIVE_S) if not each.finish]
+        whole = {each.id: each.piece(0) for each in filter(None, map(table.get, dict.fromkeys(names)))}
         following = [piece for piece in pieces if piece.session in given]
         given.update(whole)
         return [*whole.values(), *following]
