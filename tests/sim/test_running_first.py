@@ -69,7 +69,10 @@ def only_one_new_standby_has_the_archive():
 
 MUTANTS = {
     "held-unsent": (lose_every_standby, (Streams._from_the_start, "self.seq == follower.early_seq", "False")),
-    "standby-lacks-woken": (a_reply_at_rest_is_resumed_meanwhile, (Streams._from_the_start, "piece.session not in given", "False")),
+    "standby-lacks-woken": (
+        a_reply_at_rest_is_resumed_meanwhile,
+        (Streams._from_the_start, "piece.session not in given", "False"),
+    ),
     "standby-leads": (the_primary_is_lost_meanwhile, (Election._poll, "context.copy.early or ", "")),
     "standby-seconds": (only_one_new_standby_has_the_archive, (Standby._holdings, " and not copy.early", "")),
 }

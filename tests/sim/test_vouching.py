@@ -218,6 +218,15 @@ def a_session_in_doubt_is_not_quoted():
     assert probe.wait_for(wire.Error).code == wire.MISSING_TEXT
 
 
+def another_phone_cannot_tell_that_a_session_exists():
+    history = Doubted()
+    history.power_cut()
+    assert history.request(vouch=True) == "served"
+    probe = Probe(history.sim, name="eve")
+    probe.send(wire.Resume(1, SESSION, 0))
+    probe.wait_for(wire.Refuse)
+
+
 def one_cell_of_two_in_doubt(cell):
     history = Doubted(cells=2)
     history.ask(0.5)
@@ -374,6 +383,7 @@ MUTANTS = {
         a_primary_that_is_cut_off_says_nothing,
         (SessionManager._hold, "self._scheduler.outbox.post", "self._send"),
     ),
+    "any-owner": (another_phone_cannot_tell_that_a_session_exists, (Doubt.sure, " and copy.head.phone == phone", "")),
     "quoted": (a_session_in_doubt_is_not_quoted, (Composer._own, " or not self._whole(session)", "")),
     "handed-on": (a_move_out_of_doubt, (Departures.answer, "sure = ", "sure = True or ")),
     "move-unvouched": (a_move_into_doubt, (SessionManager.fetched, "if not self._doubt", "if False and self._doubt")),

@@ -59,9 +59,12 @@ class Doubt:
         return max(0, self._primary.retention_s + 1 - lines.second_of(self._table.clock)) if self.missing else 0
 
     def sure(self, phone: str, name: bytes, copy: Session | None) -> bool:
-        """Whether that copy, or the lack of one, is known to be all that the phone was shown of the session."""
-        table = self._table
-        if not self.missing or lines.line_of(table.cleared.get(name, 0)) == table.line:
+        """Whether that copy, or the lack of one, is known to be all that the phone was shown of the session.
+
+        Another phone's session counts as none, or the answer would show that it exists.
+        """
+        table, copy = self._table, copy if copy and copy.head.phone == phone else None
+        if not self.missing or (copy and lines.line_of(table.cleared.get(name, 0)) == table.line):
             return True
         named = (wait for wait in table.waits if wait.session == name and wait.owner == owner(phone))
         return not self.left_s and all(copy and copy.begins_with(wait.position, wait.text_hash) for wait in named)
