@@ -383,7 +383,7 @@ MUTANTS = {
         a_primary_that_is_cut_off_says_nothing,
         (SessionManager._hold, "self._scheduler.outbox.post", "self._send"),
     ),
-    "any-owner": (another_phone_cannot_tell_that_a_session_exists, (Doubt.sure, " and copy.head.phone == phone", "")),
+    "any-owner": (another_phone_cannot_tell_that_a_session_exists, (Doubt.sure, "(copy and lines", "(lines")),
     "quoted": (a_session_in_doubt_is_not_quoted, (Composer._own, " or not self._whole(session)", "")),
     "handed-on": (a_move_out_of_doubt, (Departures.answer, "sure = ", "sure = True or ")),
     "move-unvouched": (a_move_into_doubt, (SessionManager.fetched, "if not self._doubt", "if False and self._doubt")),
