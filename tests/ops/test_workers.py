@@ -74,6 +74,18 @@ def test_a_worker_that_dies_or_hangs_is_replaced_and_the_others_live_on(tmp_path
         assert len(fleet.http("a", "/cells/1/sessions")[1].splitlines()) == 1
 
 
+def test_a_replacement_that_hangs_holds_up_no_other(tmp_path):
+    with hub(tmp_path) as fleet:
+        at_home(fleet)
+        station = psutil.Process(fleet.servers["a"].process.pid)
+        before, second = set(station.children()), worker_of(fleet, "a", 1)
+        worker_of(fleet, "a", 0).kill()
+        until(lambda: [each for each in set(station.children()) - before if WORKER in each.cmdline()])[0].suspend()
+        second.kill()
+        until(lambda: "worker 1 has ended" in fleet.log("a"))
+        fleet.settled("a", 1)
+
+
 def test_a_paused_station_loses_its_cells_and_no_worker(tmp_path):
     with hub(tmp_path) as fleet:
         at_home(fleet)

@@ -188,8 +188,9 @@ class Station:
     async def _replace(self, number: int) -> None:
         life = self.lives[number] = Life(self, number, len(self.fronts))
         async with self._changing:
-            await life.start()
-            await life.open(self._desks)
+            pass  # a reload under way ends first, and no other begins until every worker is ready
+        await life.start()
+        await life.open(self._desks)
         life.channel.tell("published", self.fronts[0].files)
         if self.ending:
             life.channel.tell("signalled", signal.SIGTERM)
