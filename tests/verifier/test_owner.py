@@ -139,6 +139,29 @@ def test_time_follows_sessions(sessions, shares, batches):
     assert time_shares([Demand(count) for count in sessions]) == shares and round_batches(shares, 0.01) == batches
 
 
-@pytest.mark.parametrize(("wanted", "rooms"), [([0, 0], [50, 50]), ([70, 10], [80, 20]), ([150, 50], [75, 25])])
-def test_the_cache_follows_what_is_wanted(wanted, rooms):
-    assert cache_shares([Demand(wanted_room=tokens) for tokens in wanted], 100) == rooms
+@pytest.mark.parametrize(
+    ("wants", "rooms"),
+    [
+        ([(0, 0, 0), (0, 0, 0)], [50, 50]),
+        ([(60, 70, 70), (5, 10, 10)], [80, 20]),
+        ([(50, 50, 90), (0, 0, 40)], [60, 40]),
+        ([(80, 80, 120), (0, 0, 40)], [80, 20]),
+        ([(10, 70, 70), (10, 10, 50)], [70, 30]),
+    ],
+)
+def test_the_cache_goes_to_sessions_then_claims_then_newcomers(wants, rooms):
+    assert cache_shares([Demand(wants=each) for each in wants], 100) == rooms
+
+
+def test_an_idle_worker_gives_up_text_that_it_only_keeps_warm():
+    station = Station(2, prefill_token_ms=0.01, cache_tokens=1000)
+    idle, busy = station.workers
+    idle.open(0)
+    idle.texts[b"0"].live_until = 0.0
+    for step in range(15):
+        if step == 5:
+            busy.open(1), busy.open(2)
+        idle.plan() if step < 5 else idle.share.review(idle.process.time(), 0, 0)
+        busy.plan()
+        station.run(0.1)
+    assert idle.tokens and not idle.cache.held and busy.cache.limit > 990

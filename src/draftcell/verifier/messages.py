@@ -31,7 +31,7 @@ class Demand(Struct, frozen=True):
     sessions: int = 0  # of its own cells, that this verifier checks
     guests: int = 0
     room: int = 0  # the most of the cache that it may fill until it has the answer
-    wanted_room: int = 0
+    wants: tuple[int, int, int] = (0, 0, 0)  # of the cache, as `CacheBudget.wanted_limits` gives them
     probe: bool = False  # it asks for the verifier to be measured again
 
 

@@ -64,7 +64,7 @@ class Owner:
         return Terms(
             slots=max(int(cost.max_batch * batches * share), min(cost.max_batch, 2)),
             costs_s=(cost.fixed_s * batches, *by_size_s),
-            most_prefill=max(int(cost.most_prefill * share), 1),
+            most_prefill=max(int(min(cost.most_prefill, self._verifier.max_batch_tokens * batches) * share), 1),
             room=self._room(worker),
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,

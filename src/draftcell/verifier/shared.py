@@ -152,7 +152,7 @@ class SharedVerifier:
         if self._forgotten:  # before the room that they took is given up
             self._send([])
         cache, probe, self.wants_probe = self.prefill.cache, self.wants_probe, False
-        room, wanted = max(cache.limit, cache.promised), self.prefill.budget.wanted_limit(now)
+        room, wanted = max(cache.limit, cache.promised), self.prefill.budget.wanted_limits(now)
         self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe))
 
     def adopt(self, terms: Terms) -> None:
@@ -161,6 +161,7 @@ class SharedVerifier:
         self.cost.adopt(terms)
         if self.cache_tokens:
             cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
+            cache.trim(self._clock.time())
 
     def _send(self, rows: list[Row]) -> None:
         forgotten, self._forgotten = self._forgotten, []

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from draftcell.verifier.messages import Demand
 
 ROUND_S = 0.035  # a longer round has fewer plans and saves, and staler drafts. See journal/hub.md.
-LEAST_ROUND = 2  # batches, since a slice that comes while one runs must sit that one out
 LEAST_PART = 1 / 4  # of an equal share, so that a few riders need not wait out a crowd's whole round
 
 
@@ -24,12 +23,16 @@ def time_shares(demands: Sequence[Demand]) -> list[float]:
 
 def round_batches(shares: Sequence[float], batch_s: float) -> int:
     """The batches in which each worker has one slice. No slice is larger than a batch."""
-    return max(min(max(int(ROUND_S / batch_s), LEAST_ROUND), int(1.1 / max(shares))), 1)
+    return max(min(int(ROUND_S / batch_s), int(1.1 / max(shares))), 1)
 
 
 def cache_shares(demands: Sequence[Demand], tokens: int) -> list[int]:
-    """What each wants, and an equal part of the rest. If they want too much, all go short by the same part."""
-    wanted = [demand.wanted_room for demand in demands]
-    if (spare := tokens - sum(wanted)) >= 0:
-        return [each + spare // len(wanted) for each in wanted]
-    return [each * tokens // sum(wanted) for each in wanted]
+    """Every worker's first want is met before any second one, and so on. The rest is divided equally.
+
+    The smallest of a kind go first. Were all to go a little short, none would have room for a whole new text.
+    """
+    rooms = [0] * len(demands)
+    for wanted in zip(*(demand.wants for demand in demands), strict=True):
+        for worker in sorted(range(len(demands)), key=wanted.__getitem__):
+            rooms[worker] += max(min(wanted[worker] - rooms[worker], tokens - sum(rooms)), 0)
+    return [room + (tokens - sum(rooms)) // len(rooms) for room in rooms]

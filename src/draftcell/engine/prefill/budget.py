@@ -53,10 +53,10 @@ class CacheBudget:
         """Of the cache, for the texts that have been admitted."""
         return ceil(self.peak / FULL_PART)
 
-    def wanted_limit(self, now: float) -> int:
-        """Of the cache, with which it would have refused nothing."""
-        refused, until = self._refused
-        return ceil((self.peak + self._claimed(now) + refused * (until > now)) / NEW_PART)
+    def wanted_limits(self, now: float) -> tuple[int, int, int]:
+        """Of the cache: for those texts, for its neighbours' claims too, and then for a text that it has refused."""
+        (refused, until), claimed = self._refused, self.peak + self._claimed(now)
+        return self.least_limit, ceil(claimed / NEW_PART), ceil((claimed + refused * (until > now)) / NEW_PART)
 
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""

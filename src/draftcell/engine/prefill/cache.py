@@ -100,6 +100,13 @@ class Cache:
             if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + UNUSED_KEPT_S):
                 self._remove(entry)
 
+    def trim(self, now: float) -> None:
+        """Its limit may have been lowered, so drop what is not checked here until it fits."""
+        if self.promised > self.limit:
+            for _, victim in self._victims(None, Rank.NEW, Space(now, 0, 0)):
+                if self.promised > self.limit:
+                    self._drop(victim)
+
     def erase(self, owners: Container[bytes]) -> None:
         """Forget what it was keeping for those phones' next requests."""
         for entry in reversed(list(self._entries.values())):
@@ -204,13 +211,13 @@ class Cache:
             holding.add(entry)
         return fits
 
-    def _victims(self, keep: CachedText, rank: Rank, space: Space) -> list[tuple[int, Entry]]:
+    def _victims(self, keep: CachedText | None, rank: Rank, space: Space) -> list[tuple[int, Entry]]:
         """What may be dropped for a text of this rank, the least worth keeping first, and no part before its users.
 
         A text that is checked here goes only for one whose phone is waiting, and only once it has had a turn.
         """
         ranks: dict[Entry, int] = {}
-        pinned = {keep.entry, *keep.shared}
+        pinned = {keep.entry, *keep.shared} if keep else set()
         for text in self.texts:
             entry, live = text.entry, space.now < text.live_until
             if any(part.key in space.keys for part in text.shared):
