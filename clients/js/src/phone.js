@@ -18,6 +18,8 @@ export class Phone {
   #links;
   #session = null;
   #tickets = 0;
+  /** The last request that got tokens. An app's retry may still call it new. */
+  #shown = null;
   #timer = null;
   /** The calls of `prefixes` that are waiting for a primary. */
   #waiting = [];
@@ -55,7 +57,9 @@ export class Phone {
   ask(request, { isNew = false } = {}) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
     const checked = checkRequest(request);
-    const voucher = new Voucher(isNew === true || request.seed === undefined);
+    if (this.#session?.chain.final.length > 0) this.#shown = this.#session.request;
+    const repeated = `${this.#shown?.seed}` === `${checked.seed}` && this.#shown.text === checked.text;
+    const voucher = new Voucher((isNew === true && !repeated) || request.seed === undefined);
     this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter);
     try {
       this.#session.enter(this.#hello.cell, this.#links);

@@ -75,6 +75,7 @@ class Phone:
         self._pace = Pace()
         self._ticket = 0
         self._latest: Session | None = None
+        self._shown: Request | None = None  # the last that got tokens. An app's retry may still call it new.
         self.links = self._link_to(servers, cell)
 
     @property
@@ -87,7 +88,9 @@ class Phone:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
         check_request(request)
         self.denial = None
-        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new)
+        if self._latest is not None and self._latest.tokens:
+            self._shown = self._latest.request
+        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and request != self._shown)
         session = Session(self._clock, self.links, self._drafter, self._pace, *asking, request, listener)
         self._latest = session
         try:

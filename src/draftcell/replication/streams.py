@@ -75,7 +75,7 @@ class Streams:
         """A listed process that has everything is left as it is, since a takeover may need it."""
         primary, followers = self._primary, self._in_sync.followers.values()
         if primary.held_s(now) < LATE_S or any(
-            now < each.fresh_at + ABSENT_S and each.confirming for each in followers
+            each.stage == Stage.IN_STEP and now < each.heard_at + ABSENT_S for each in followers
         ):
             return
         for follower in (each for each in followers if each.stage == Stage.CATCHING_UP and each.early_seq == inf):

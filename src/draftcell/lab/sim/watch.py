@@ -85,7 +85,7 @@ class Watch:
         self._on_disk: dict[tuple[int, Process], Lengths] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._given_up: Container[Machine] = ()
-        self._heard: dict[object, set[Member]] = {}  # by doubt: who ran as it began. Other disks may have changed.
+        self._doubts: dict[object, tuple[float, list[Lengths]]] = {}  # when each began, and the other disks then
         self._early: set[tuple[int, Member]] = set()  # by cell: those that said so when they were last seen running
         self._records: dict[int, Record] = {}
         cluster.on_machine = self._attach
@@ -228,11 +228,13 @@ class Watch:
             early = self._cluster.machines[member.name].node.copies[cell].early
             (self._early.add if early else self._early.discard)((cell, member))
         disks = cache(lengths_on_disk)
-        heard = self._heard.setdefault((cell, record.dated, record.unmerged), self._running()) & self._running()
-        present = [self._cluster.machines[each.name] for each in heard if each.name not in record.unmerged]
+        machines, doubt = self._cluster.machines.values(), (cell, record.dated, record.unmerged)
+        present = [disks(each, cell) for each in machines if record.unmerged and each.name not in record.unmerged]
+        began_at, at_first = self._doubts.setdefault(doubt, (self._cluster.world.now, present))
         for session, (length, shown_at) in list(self._shown[cell].items()):
             owed = shown_at > kept_since and session not in self.erased
-            left = max([-1, *(disks(each, cell).get(session, -1) for each in present)]) if record.unmerged else length
+            pairs = zip(present, at_first if shown_at < began_at else present, strict=False)
+            left = max((min(now.get(session, -1), then.get(session, -1)) for now, then in pairs), default=length)
             if owed and (short := self._short(cell, session, min(length, left), disks, self._early)):
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
