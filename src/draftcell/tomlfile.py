@@ -89,7 +89,8 @@ def _explain(error: str, document: dict[str, Any], root: type) -> str:
     if missing := re.fullmatch(r"Object missing required field `(\w+)`", problem):
         return f"{_name([*key, missing[1]])}: missing; it must be {_allowed(_inside(kind, missing[1]))}"
     if key and problem.startswith(("Expected `", "Invalid enum value", "Number out of range")):
-        return f"{_name(key)}: must be {_allowed(kind)}, not {_shown(value)}"
+        inside = isinstance(kind, kinds.DictType) and isinstance(value, dict)  # msgspec does not say which entry
+        return f"{_name(key)}: must be {_allowed(kind)}" + ("" if inside else f", not {_shown(value)}")
     return f"{_name(key)}: {problem}" if key else problem
 
 
@@ -133,6 +134,8 @@ def _allowed(kind: kinds.Type) -> str:
             return "one of " + ", ".join(json.dumps(value) for value in kind.values)
         case kinds.StructType():
             return "a table"
+        case kinds.DictType():
+            return f"a table in which each key is {_allowed(kind.key_type)}, and each value {_allowed(kind.value_type)}"
         case kinds.TupleType():
             return f"a list of {len(kind.item_types)}"
     if isinstance(kind, LISTS):

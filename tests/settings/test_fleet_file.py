@@ -101,3 +101,9 @@ def test_a_pasted_character_that_toml_refuses_is_named(tmp_path, text, words):
     (path := tmp_path / "fleet.toml").write_bytes(text.encode())
     with pytest.raises(UserError, match=words):
         load_fleet(path)
+
+
+def test_a_published_file_with_an_odd_name_is_told_which_names_are_allowed(tmp_path):
+    (path := tmp_path / "fleet.toml").write_text('[publish]\n"my map.png" = "map.png"\n')
+    with pytest.raises(UserError, match="publish: must be a table in which each key is a name of up to 63 letters"):
+        load_fleet(path)
