@@ -110,6 +110,19 @@ def test_the_command_never_replaces_its_samples(tmp_path):
         ngrams(samples, samples, model="hash")
 
 
+def test_the_command_replaces_an_earlier_table_and_no_other_file(tmp_path):
+    (samples := tmp_path / "corpus.jsonl").write_text('{"reply": [1]}')
+    (questions := tmp_path / "questions.txt").write_text("Next train?")
+    with pytest.raises(UserError, match="no table"):
+        ngrams(samples, questions, model="hash")
+    assert questions.read_text() == "Next train?"
+    ngrams(samples, table := tmp_path / "trip.ngrams", model="hash")
+    first = table.read_bytes()
+    samples.write_text('{"reply": [2, 3]}')
+    ngrams(samples, table, model="hash")
+    assert table.read_bytes() != first
+
+
 @pytest.mark.cluster
 @in_loop
 async def test_a_built_table_drafts_for_a_real_cell(tmp_path):

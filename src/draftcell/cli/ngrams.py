@@ -11,6 +11,9 @@ from draftcell.guess.samples import read_samples
 from draftcell.guess.tokens import bulk_encoder
 from draftcell.models.load import load_text
 from draftcell.models.ngrams.build import build_table
+from draftcell.models.ngrams.table import MAGIC
+
+SIGNATURE = MAGIC.to_bytes(4, "little")
 
 
 def ngrams(
@@ -32,7 +35,7 @@ def ngrams(
     samples
         The replies, as `draftcell samples` writes them.
     out
-        The table's file, for `--drafter`.
+        The table's file, for `--drafter`. Only an earlier table is replaced.
     model
         The cell's model. Only its tokenizer is loaded.
     megabytes
@@ -40,6 +43,8 @@ def ngrams(
     """
     if out.exists() and out.samefile(samples):
         raise UserError(f"{out}: the table would replace its own samples")
+    if out.is_file() and not SIGNATURE.startswith(out.read_bytes()[: len(SIGNATURE)]):
+        raise UserError(f"{out}: this is no table of n-grams, so it is left as it is; name another file")
     text = load_text(model)
     tokens = read_samples(samples, bulk_encoder(text))
     size, replies = out.write_bytes(build_table(tokens, text.tokenizer, int(megabytes * 1e6))), (tokens == START).sum()
