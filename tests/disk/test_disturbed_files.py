@@ -226,7 +226,7 @@ def test_what_only_memory_knew_to_be_gone_does_not_come_back_from_the_damaged_fi
                 copy.erase({owner(FINISHED[0].head.phone)})
             else:
                 expire(copy, 1000) if how == "expired" else copy.discard()
-            copy.save([])
+            folder.sweep(900, lambda: None)
             await asyncio.wait_for(restarted.wait(), 20)
             copy.synced = copy.written
         async with opened(path, erasures=erasures) as (_, copy):

@@ -186,3 +186,20 @@ async def test_the_stand_in_obeys_what_it_can_and_refuses_the_rest_by_name(tmp_p
         for name, value in [("tools", [tool]), ("response_format", {"type": "json_object"}), ("min_tokens", 5)]:
             with pytest.raises(openai.BadRequestError, match=f"{name} is not supported by this cell's model"):
                 await ask(extra_body={name: value})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/erased-text-in-memory.md")
+@in_loop
+async def test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased(tmp_path):
+    (tokens := tmp_path / "tokens").write_text("ada\n")
+    async with (
+        cell_in(tmp_path) as cluster,
+        running_on(cluster, "gateway", "--port", "0", "--token-file", tokens) as gateway,
+        openai.AsyncOpenAI(base_url=await url_of(gateway), api_key="unused", max_retries=0) as sdk,
+    ):
+        ask = partial(sdk.responses.create, model="hash", input="Next train?", max_output_tokens=16)
+        first = await ask()
+        async with running_on(cluster, "erase", "ada") as erase:
+            assert b"sessions erased: 1" in await erase.stdout.read()
+        with pytest.raises(openai.BadRequestError, match="does not hold"):
+            await ask(previous_response_id=first.id)

@@ -144,3 +144,10 @@ def test_only_public_blocks_are_shared_between_phones(tiny):
     requests = (Request("?", 0, 1, prefix=("system prompt", "my turn"), owner=name, public=1) for name in ("ada", "bo"))
     first, second = (tiny.verifier.parts(b"own", request) for request in requests)
     assert first[0] == second[0] and first[1].key != second[1].key
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/erased-text-in-memory.md")
+def test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten(runner, tmp_path):
+    bench = Bench(runner, save_tiny_model(tmp_path))
+    bench.verifier.forget(bench.alone(Request("Next train?", 0, 2)).id)
+    assert not bench.verifier._prompt.cache_info().currsize
