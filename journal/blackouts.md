@@ -54,7 +54,19 @@ In Chromium, eight pages share one address, so each fault hits all of the cell's
 So a browser's median after a blackout halved, and its p99 did not move. That rests on the slowest three of 256, mostly after 8 s, and I did not find the cause.
 
 In the runs marked *, the cell changed its primary, which the script counts as void. In the two whose logs I kept, it did so once in 32 blackouts: the primary handed over "as phones do not reach it", and took the cell back 5 s later.
-Probably a standby heard the returning phones first. No token was wrong, and it never happened among 120 phones with blackouts of their own.
+No token was wrong, and it never happened among 120 phones with blackouts of their own.
+
+## The relays that a blackout leaves
+
+The simulator shows that handover too. With eight phones, and 48 blackouts of 0.5 to 8 s, the cell moved in 12.
+
+I first suspected the rule for phones that answer only a standby's pings. But all 12 were planned moves, to the standby that relayed for most phones.
+Each link wakes at its own next retry, so phones that hear a standby first use its relay for a moment, and that rule acted at its first look. Relayed riders are served, so there is no hurry.
+Most sessions must now have been relayed for 2 s, and none of the 48 moves the cell (e8feab5). A primary that phones really cannot reach hands over 2 s later.
+
+The test of that found a worse fault. In a second blackout of 7 s, a phone resumed 5.7 s after the end, with or without that change.
+It had set an idle relay aside. When that link spoke, its last `Status` made it pass for the primary, so the phone closed both fresh dials and sent its resume behind its own TCP's back-off.
+Both clients now close a silent relay that they are not using, and that resume takes 0.8 s. Of 32 other blackouts, none was slower. Neither change was timed in Chromium.
 
 ## Storms and failovers
 

@@ -56,6 +56,9 @@ An earlier run with one dead, 150 phones and a load of 45 had waits of 3.9 to 6.
 
 That is the price of a command. A restarted server that leads no cell keeps its ports shut for up to 3 s, so that weak phones reach the primary first, and until then it cannot be told who is dead. A note in the store would have saved that time.
 
+Serving in doubt has since removed that wait for one dead server, as each cell now gets a primary unaided. Simulated on ten servers, the last is ready to open its ports after 0.66 s, against 0.14 s with none dead.
+On four real servers with 16 phones, the longest wait was 2.8 and 4.5 s with one dead, at loads of 62 and 87, and 2.4 s with none, at 66. With two dead neighbours, six of the eight others still wait the whole 3 s.
+
 Those folders were small. Converting 100,000 sessions, which were 35 MB, took 4.1 s of one core, and that adds to the wait.
 
 ## Checking the conversion

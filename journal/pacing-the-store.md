@@ -40,8 +40,19 @@ Now one login, at the member that answers first, serves for all three, and is wa
 | 10, 1, without and with that rest | None in 40 s; 34 cells in 70 s | 67; 56 |
 | 4, 2 | 6.2; 3.9 s | 71; 55 |
 
-One core at the default cost still fails, and I did not trace why. My guess is that hashing starves the member until its connections count as broken. Spreading logins over the
-seconds that the fleet needs would delay every single restart too, so the manual asks for two cores and a low cost.
+One core at the default cost still failed. My guess was that hashing starved the member until its connections counted as broken. Counting the calls showed otherwise.
+With 200 servers and one member of one core, all had logged in after 15 s, and few connections broke after that. But 27 to 71 more logins began in every 5 s.
+A transaction timed out while the member's status still came promptly, so a good token was blamed, and the new login made the next transaction time out.
+
+Only a restore makes a token hang, and a restore begins a new era. So a token that etcd gave or took in the present era is never blamed for a timeout (1b15a0e).
+
+| 200 servers, one member of one core, cost 10; one run each | Served | Logins | Load |
+| --- | --- | --- | --- |
+| Before | No cell in 40 s | 469 | 39 |
+| After | Every cell after 17.9 s | 200 | 35 |
+
+That was `benchmarks/etcd_restart.py` with one member and one calling process. The 270 servers on three members were not run again.
+Most of what is left is the hashing. Spreading logins over the seconds that the fleet needs would delay every single restart too, so the manual asks for two cores and a low cost.
 
 ## What it cost a failover
 

@@ -45,3 +45,49 @@ and longest wait. `cohorts` lost 0.7% on `rush-hour`.
 | `verifier-only` | 2,342 | 2,359 | |
 
 So a ratio to `naive` on such a scenario is about 6% higher than it was, and that is no gain of `flow`.
+
+## From 6b1ba53
+
+Deleted tests were listed by name, and matched with what covers their fault now. Changes to the checkers, and to the tests of expiry, erasure, damage, doubt, the pool and engines, were read line by line.
+Renames, and the ports of the other tests of the data folder, were only sampled.
+
+### Weaker, and mended
+
+| Commit | What was lost | Now |
+| --- | --- | --- |
+| 7ef7207 | The test that no write holds a whole line's sessions went with the renumbering of clocks. But a restamp moves a line too, and wrote 502 sessions at once, where the limit had been 500. It had no bound within one second's sessions. | 13d199f bounds the writes, and restores the test. The restamp still runs in one turn of the loop. |
+| 7ef7207 | `test_emptied` and the split cell rule out a swap that lands late. The reasons are true, but nothing then ran those scripts with one. | `test_late_swaps.py` lands it after 2 ms, 0.3 s and 3 s. No fault was hidden. At 2 ms neither side of the split serves, and its text rightly does not age. |
+| c1e31a9 | Nothing showed that text which only memory knew to be gone stays gone when the files are damaged. | Restored in `test_disturbed_files.py`. Its first form passed with the marks left out of the rescue, since it wrote them itself. It now fails then. |
+| fce3de3 | Once every process had restarted during a doubt, the watch no longer checked new lists of standbys. | 775f22a judges by the disks again. |
+
+### Looser, with reason
+
+| Commit | Change | Why it stands |
+| --- | --- | --- |
+| 7ef7207, 709aef3 | Three expected failures became bounds: every disk is old, two servers sleep through a removal, and one does so with no reserve. | Those behaviours are accepted, and not fixed: each looks just like a power cut or a pause, and the manual says so. The bounds of 17 to 19 s, for a retention of 15 s, check what the old tests did not. |
+| 7ef7207 | An erasure beats a request that never knew of it. | One of the two must win. The test also requires that she can ask again. |
+| 8afe1b0 | Text is revived or overdue only if it is so for every run in which it was shown. | Nothing changes for a session of one run. The limit of two retentions still holds for all. |
+| a72ac28 | In a cell that has had a crowd, a seat may keep its session for half a retention more. | The manual says so. A finished reply now ages from when its phone leaves, which is stricter. |
+| 952cd9c, 4df3f4c | Tests that expected a dark cell expect doubt. The watch excuses text and epochs that only the missing server has. | A request with no vouch must get neither a token nor an error, and text that is shown during the doubt is owed. |
+| fba5135 | A listed standby may lack the archive, on its own word. | Each ack is still checked against that standby's disk. Planted bugs show that it can neither lead nor second a takeover. |
+| b360652 | A wide fleet may prefill 20% of its text in 5 s, where it was 10%. | The 10% holds for text at home, and long texts on helpers now have a second copy. The commit's message leaves the doubled total out. |
+| a82b749 | 25 tests of odd engines went, and a first hash no longer waits for a dead server. | Nearly all needed two releases at once. Saved text is still guarded, with any of the servers odd or wiped. |
+
+### As strict
+
+| Commit | Change | Why |
+| --- | --- | --- |
+| c1e31a9 | The tests of SQLite's files went. | Damage during a write has the same six forms, with a writer that goes on or dies. The index, cut files, overwritten files and the full disk each have a twin in `tests/disk`. |
+| c420989 | Two new faults of the radio count as cuts of the phones. | No earlier fault gains an excuse. They allow 5 s, so `test_dropouts.py` holds a change of address to 1 s. |
+| b517eee | A reply that crashes one engine goes on. | The old tests held the fault. The new ones allow one helper's crash, and no more. |
+| ac275f5 | The independent check lost its rolling upgrade. | Its excuse for unpadded acks went too. |
+| 65c4d05, 5e6d9a7, 0d70f2f | Tables for the wait's budget, the floor and the shared cache | The first keeps its figures, and the others follow new rules. |
+
+### Faults that were first shown on SQLite's files
+
+| Fault | Tests now |
+| --- | --- |
+| A bad bit in a log's first entry expired replies early, or revived them | `test_damaged_clocks.py` has both histories, and `test_any_damage.py` flips each such frame in real files. Both were also played once on real servers with the new files, and held. |
+| Replies expired early after a recovery by 0.3.0 | The forked folders in `tests/released/test_histories.py`. It held once on real servers too. |
+| A bad bit in a header cost every session | `test_any_damage.py`, also with no other copy; and each byte of an old folder's header in `test_steps.py` |
+| A program that read the folder kept expired text there | `test_expired_text_leaves_the_files_that_another_program_has_open`, which also reads the open files. It has no riders, but the folder's files take no lock that could delay one. |

@@ -9,6 +9,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | --- | --- | --- |
 | [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | fixed | the review of 0.3.0 |
+| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | open | the authors of the Responses API and of the set of erasures |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
