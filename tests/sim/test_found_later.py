@@ -10,6 +10,7 @@ from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.watch import lengths_on_disk
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
+from draftcell.replication.catch_up import Adopted
 from draftcell.settings import ControlSettings
 
 
@@ -101,7 +102,7 @@ def test_tokens_adopted_from_another_copy_are_logged_after_those_that_were_waiti
     session.tokens.append(reply[written])
     cell.service.scheduler.outbox.add_piece(session.piece(written))
     session.tokens.extend(reply[written + 1 : written + 5])
-    cell.service.primary.adopted([session.piece(written + 1)])
+    cell.service.primary.adopted(Adopted([session.piece(written + 1)], []))
     sim.run_for(0.5)
     assert [lengths_on_disk(machine, 0)[session.id] for machine in sim.members()] == [written + 5] * 3
 
@@ -187,7 +188,7 @@ def test_tokens_that_are_merged_while_a_session_starts_end_the_time_that_a_fault
     probe.send(wire.Resume(1, session.id, position := len(session.tokens), waited_ms=1500))
     sim.run_for(0.3)
     session.tokens.append(target(LONG)[position])
-    service.primary.adopted([session.piece(position)])
+    service.primary.adopted(Adopted([session.piece(position)], []))
     monkeypatch.undo()
     service.session_manager.starts.advance(now := cell.context.clock.time())
     seats, (_, _, promised_s) = service.scheduler.deadlines.left_s(now)

@@ -253,10 +253,11 @@ def test_a_successor_does_not_wait_for_the_stalling_primary_that_it_replaces(ser
     sim.run_until(lambda: sim.primary() is not slow, 4, "a handover")
     since_s = sim.now_s
     sim.run_for(1)
-    times = [sim.start_s + since_s, *(row["t"] for row in events(sim, "ack", since_s)), sim.start_s + sim.now_s]
+    acks = [row for row in events(sim, "ack", since_s) if row["epoch"] > 1]  # the old one may send some as it wakes
+    times = [*(row["t"] for row in acks), sim.start_s + sim.now_s]
     assert max(later - earlier for earlier, later in pairwise(times)) < 0.25
-    firsts = [row for row in events(sim, "ack", since_s) if row["tokens"] and row["t"] < times[0] + 0.3]
-    assert len({row["phone"] for row in firsts}) == 30
+    due_at = sim.start_s + since_s + 0.2 + 2 * record_s  # it hears of its claim, and a standby reads it
+    assert len({row["phone"] for row in acks if row["tokens"] and row["t"] < due_at}) == 30
     assert longest_gap_s(sim, since_s) < 0.4
 
 
@@ -351,8 +352,10 @@ def test_a_verifier_that_falls_behind_in_the_last_round_puts_off_a_planned_hando
     sim.run_for(0.5)
     repair()
     sim.run_until(lambda: sim.primary() not in (old, None), 4, "a handover", step_s=0.002)
-    last_acks = {row["phone"]: row["t"] for row in events(sim, "ack") if row["tokens"]}
-    assert sim.start_s + sim.now_s - min(last_acks.values()) < 0.9
+    moved_at = sim.start_s + sim.now_s
+    sim.run_for(0.03)  # for the acks that are in the air
+    last_acks = {row["phone"]: row["t"] for row in events(sim, "ack") if row["tokens"] and row["epoch"] == 1}
+    assert moved_at - min(last_acks.values()) < 0.6  # a round
     sim.conclude()
 
 

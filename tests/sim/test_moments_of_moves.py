@@ -1,7 +1,7 @@
 """A planned move adds its gap to every wait in progress, so the moment matters."""
 
 import pytest
-from simulated import running
+from simulated import events, running
 
 from draftcell.cell.handover.rule import Load, Plight, timely
 from draftcell.lab.sim.machine import Hardware
@@ -12,7 +12,8 @@ def test_a_reply_is_waiting_until_its_last_ack_goes_out():
     sim.run_until(lambda: sim.serving() and sim.primary().node.resources.checked(), 10, "a reply")
     scheduler, process = sim.primary().node.cells[0].service.scheduler, sim.primary().process
     sim.run_until(lambda: not scheduler.running, 30, "its last token", step_s=0.01)
-    assert scheduler.longest_wait_s(process.time()) > 0.25
+    waited_s = sim.start_s + sim.now_s - events(sim, "ack")[-1]["t"]  # as its phone sees it, up to 20 ms away
+    assert 0.05 < waited_s <= scheduler.longest_wait_s(process.time()) <= waited_s + 0.021
     sim.run_until(lambda: not scheduler.longest_wait_s(process.time()), 1, "its last ack", step_s=0.01)
 
 

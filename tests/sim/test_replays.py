@@ -22,7 +22,7 @@ def lose_a_fill():
 
 
 def test_weak_phones_resume_in_time_after_a_blink_of_the_power():
-    sim = running({"count": 14, "channel": 0.08})
+    sim = running({"count": 50, "channel": 0.08})
     sim.faults.inject("blackout")()
     sim.conclude()
 
@@ -39,6 +39,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
             (Links._outdated, "self.known_epoch > epoch", "False"),
             (Links._learn, "status.epoch > self.known_epoch", "False"),
             (Links._tick, "if not self._lines:", "if False:"),
+            (Links._tick, "self._look_out(now - late_s)", "pass"),  # a later fix, which alone would do here
         ],
     ),
     "521 1085": (

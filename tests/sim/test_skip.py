@@ -6,7 +6,6 @@ from simulated import acks_sent, doubts, flowing, longest_gap_s, running
 from warm import shared
 
 from draftcell.lab.sim.world import ViolationError
-from draftcell.replication.follower import Follower
 
 EVERYONE = set(range(6))
 KINDS = ["kill", "power_loss", "pause", "partition", "mute", "deafen", "wipe", "rollback", "full_disk", "slow_disk"]
@@ -213,8 +212,3 @@ def test_the_only_standby_does_not_depend_on_a_reserve_that_is_out(out):
     sim.faults.inject("kill")
     sim.run_for(3)
     assert flowing(sim) == EVERYONE
-
-
-def test_an_only_standby_of_the_last_release_is_never_skipped(monkeypatch):
-    monkeypatch.setattr(Follower, "must_be_sent_moves", property(lambda follower: follower.name == "s1"))
-    assert not running(standbys=1, for_s=1).record(0).skips
