@@ -71,6 +71,10 @@ def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
     assert simulate(replace(scenario, seed=844334, duration_s=15.5, faults=faults), ControlSettings()).held
 
 
+def test_a_slow_stations_session_does_not_bounce_between_helpers_that_lack_too_much_of_it():
+    assert simulate(late_fleet("unlike-verifiers"), ControlSettings()).held
+
+
 def test_turns_go_on_after_a_drain_among_nearly_full_caches():
     assert simulate(late_fleet("full-caches"), ControlSettings()).held
 

@@ -65,6 +65,7 @@ class Stock(Message):
     starting: Count = 0  # of `sessions`, those that are not yet admitted
     peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
     batch_s: Seconds = 0.0  # of a full batch, with no drafts
+    top_up: Amount = 0  # the most that a text may lack there, and still be checked
     late_s: Seconds = 0.0  # for which work usually waits for its process
     price: Rate = 0.0  # of a slot, in tokens
 

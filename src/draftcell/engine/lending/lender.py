@@ -127,7 +127,7 @@ class Lender:
         )
         stock.sessions = every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
-        stock.peak, stock.price = prefill.budget.peak, self.price
+        stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
         stock.batch_s, _, stock.late_s = prefill.pace.speed
         return stock
 

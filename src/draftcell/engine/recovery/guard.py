@@ -269,7 +269,7 @@ class RecoveryGuard:
             if rows[row] and (helper.may_host or holdings.leaving[0]):
                 placement.invited.append(helper)
             if rows[row] and not helper.may_host and holdings.room[row] > prefill.budget.kept:
-                helper.lendable[holdings.seats] = (holdings.cold[row] <= prefill.pace.top_up) & (holdings.host == 0)
+                helper.lendable[holdings.seats] = (holdings.cold[row] <= helper.stock.top_up) & (holdings.host == 0)
             if helper.sessions and not sessions[row]:
                 helper.poll_at = now  # it may be waiting to stop
             helper.sessions = sessions[row]

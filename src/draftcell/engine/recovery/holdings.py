@@ -24,6 +24,7 @@ class Holdings:
         self.servers = [speed(stock) for stock in stocks]
         self.rates: Floats = np.array([stock.tokens_s for stock in stocks])
         self.urgent, self.room, self.free = np.array([(s.urgent_tokens, s.room, s.free) for s in stocks], float).T
+        self.top_ups: Ints = np.array([stock.top_up for stock in stocks])
         self.peaks: Floats = np.array([stock.peak for stock in stocks], float)
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
         self.leaving_s: Floats = np.array([stock.leaving_s for stock in stocks])

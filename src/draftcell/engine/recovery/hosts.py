@@ -12,7 +12,6 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.control.estimates.forecast import Loss, slack_s, wait_s
 from draftcell.engine.lending.overflow import ROUND_S
-from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import MOVE_S
@@ -31,8 +30,9 @@ MOVED = Loss(REFRESH_EVERY_S + HEARTBEAT_S)
 def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     seats, host, cold, pace = holdings.seats, holdings.host, holdings.cold, placement.prefill.pace
     little = np.minimum(pace.top_up, holdings.whole - 1)  # one that has none of a text may lack its prefix too
+    checkable = cold <= np.minimum(holdings.top_ups[:, None], holdings.whole - 1)  # each verifier has its own limit
     passed_on = placement.passed_on()[seats]
-    _level(placement, holdings, (cold <= little) & ~passed_on, now)
+    _level(placement, holdings, checkable & ~passed_on, now)
     columns = np.arange(len(seats))
     # Many short texts wait as long as one long one. One that lacks only its last few tokens is best left in line.
     in_line = holdings.admitted & ~placement.ready[seats] & (cold[0] > little)
@@ -42,8 +42,8 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     nearest = cold[staying].min(axis=0, initial=NEVER)
     drawn = holdings.leaving[host] & (nearest <= NEARLY_WHOLE * pace.top_up) & (nearest < holdings.whole)
     if drawn.any():
-        drawn = _in_time(holdings, drawn, placement.waits_s(seats, now), pace)
-    loose = (host == NOWHERE) | (waiting & (~ordered | ((nearest <= little) & holdings.admitted))) | drawn
+        drawn = _in_time(holdings, drawn, placement.waits_s(seats, now))
+    loose = (host == NOWHERE) | (waiting & (~ordered | (checkable[staying].any(axis=0) & holdings.admitted))) | drawn
     loose |= passed_on & (host == 0)
     loose |= (shed := _shed(placement, holdings, now))
     if not (loose.any() or waiting.any()):
@@ -57,7 +57,7 @@ def rehost(placement: Placement, holdings: Holdings, now: float) -> None:
     rates = holdings.speeds * pace.rates(holdings.running)  # and no verifier admits one during a recovery
     loose |= _overflow(holdings, rates, ahead, deadlines, queued, pace.chunk_s)
 
-    cached = (cold <= little) & ~(holdings.leaving[:, None] & drawn)
+    cached = checkable & ~(holdings.leaving[:, None] & drawn)
     favour = np.where(cached, -NEVER * (2 - holdings.leaving[:, None]), NEVER * holdings.leaving[:, None])
     favour[~(holdings.checkers[:, None] | (holdings.rows(placement.stand_ins)[:, None] & passed_on))] = np.inf
     favour[0, shed] = 2 * NEVER
@@ -130,7 +130,7 @@ def _shed(placement: Placement, holdings: Holdings, now: float) -> Flags:
     return shed
 
 
-def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats, pace: PrefillPace) -> Flags:
+def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats) -> Flags:
     """Those whose next turns fit the budget on their new hosts. The others stay until they have had a turn."""
     rows, queued, fitting = np.flatnonzero(holdings.staying), holdings.urgent.copy(), drawn.copy()
     columns = np.flatnonzero(drawn)
@@ -139,7 +139,7 @@ def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats, pace: PrefillPac
         row = rows[lacks[rows].argmin()]
         cold = queued[row] + lacks[row]
         most_s = slack_s(holdings.servers[row], MOVED, prefill_s=cold / holdings.rates[row])
-        if lacks[row] <= pace.top_up:  # it needs no queue, so a moment just after a turn is the best that there is
+        if lacks[row] <= holdings.top_ups[row]:  # it needs no queue, so just after a turn is the best moment
             most_s = max(most_s, REFRESH_EVERY_S)
         fitting[column] = waits_s[column] <= most_s
         queued[row] += lacks[row] * fitting[column]

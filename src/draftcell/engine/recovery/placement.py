@@ -313,10 +313,9 @@ class Placement:
         wanted = self._running() if stock.texts and not self.prefill.needed else self.seats
         if (helper := self._helpers.answered(name, stock, wanted)) is None:
             return
-        top_up = self.prefill.pace.top_up
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
             lacks = len(self.texts[seat].tokens) - helper.warm[seat]
-            self.hosted[seat] = lacks <= (top_up if helper.rank[seat] == Rank.NONE else 0)
+            self.hosted[seat] = lacks <= (stock.top_up if helper.rank[seat] == Rank.NONE else 0)
 
     def lacking(self, helper: Helper, seat: int) -> None:
         """The helper could not check a turn."""
