@@ -28,6 +28,8 @@ So a claim that leaves a server out leaps 1,000 epochs, and its servers refuse t
 
 - **That a vouch at position 0 matches an absent copy.** In the model every request carries its prompt. A `Resume` does not, so a phone whose admission was only on the missing disk got `unknown_session`. The first 70 storms of `chaos` found it.
 - **That a mark needs no owner.** Another phone got an error for a cleared session and a refusal for any other id, and so could confirm a guess at a request. The independent check found it.
+- **That a saved request can be left to expire.** After the doubt had ended and its phone had been given `unknown_session`, it brought an expired reply back from an old disk. That was seen three times in 200 s of power cuts on real processes.
+  The model had excused it. A census that has every server now voids each saved request that no copy matches.
 - **That the last server could have a second.** With it, riders at twelve stations resumed 5.5 s after the power returned, on a machine with a load of 79. It has half a second, since a needless doubt ends by itself.
 
 ## Running sessions first

@@ -80,9 +80,20 @@ class Fleet:
         matching = (stamp for (each, text), stamp in waits if text and key == each and begins(row.text, text))
         return next((row._replace(stamp=stamp) for stamp in matching), None)
 
+    def stands(self, folder, wait, stamp):
+        voided = (each == wait and line == stamp[0] and second >= stamp[1] for each, (line, second) in folder.void)
+        return self.fresh(folder, stamp) and not any(voided)
+
+    def void(self, term):
+        """A cell with no doubt gives a final error for text that it lacks, so no old disk may bring that back."""
+        for (key, text), stamp in () if term.lead.doubt else term.folder.waits.items():
+            if not begins((row := term.folder.rows.get(key)) and row.text, text):
+                term.folder.void |= {((key, text), stamp)}
+        self.sweep(term.server, term.cell)
+
     def sweep(self, server, cell):
         folder = server.folders[cell]
-        folder.waits = {wait: stamp for wait, stamp in folder.waits.items() if self.fresh(folder, stamp)}
+        folder.waits = {wait: stamp for wait, stamp in folder.waits.items() if self.stands(folder, wait, stamp)}
         rows = {k: self.kept(folder, k, row) for k, row in folder.rows.items() if not self.erased(server, k, row)}
         folder.rows, folder.frames = ({k: d[k] for k in rows if rows[k]} for d in (folder.rows, folder.frames))
         for key in folder.rows:
@@ -136,6 +147,7 @@ class Fleet:
         ours, theirs = term.folder, server.folders[term.cell]
         term.heard |= server.erasures
         ours.filters, ours.told = larger(ours.filters, theirs.filters), ours.told | theirs.told
+        ours.void |= theirs.void
         if not self.broken("sets-uncompared"):
             self.hear(term.server, server.erasures), self.hear(server, term.server.erasures)
         if theirs.marks.get(term.line) == CLOSED and not self.broken("no-new-line"):
@@ -179,7 +191,7 @@ class Fleet:
         if theirs.clocks != ours.clocks:
             theirs.earlier = theirs.clocks, theirs.marks, theirs.waits
         theirs.clocks, theirs.marks, theirs.waits = ours.clocks, ours.marks, ours.waits
-        theirs.filters, theirs.told = ours.filters, ours.told
+        theirs.filters, theirs.told, theirs.void = ours.filters, ours.told, ours.void
         for key, row in ours.rows.items():
             if seat.whole or key in keys:
                 put(theirs, key, row)
@@ -253,7 +265,7 @@ class Fleet:
         lead.whole, term.listed = True, (lead, *seats[:listed])
         if store:
             self.swap(term, term.listed)
-        self.terms.append(term)
+        self.terms.append(term), self.void(term)
         self.see(("a takeover" if old else "a recovery" if store else "a site's own term") + " in doubt" * lead.doubt)
         return term
 

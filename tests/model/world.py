@@ -186,6 +186,7 @@ class World(Fleet):
                     server.seats[cell] in term.listed or self.seat(term, server)
                     self.broken("census-unmerged") or self.merge(term, server)
             term.lead.doubt = False
+            self.void(term)
             self.swap(term, term.listed), self.see("a census ended a doubt")
 
     def stop(self, mask):

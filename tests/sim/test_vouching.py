@@ -204,6 +204,20 @@ def her_server_returns_and_leads():
     assert history.request(0) == "served"
 
 
+def an_old_disk_returns_after_a_final_error():
+    history = Doubted()
+    history.ask(0.5)
+    old = history.backups()["s1"]
+    history.sim.run_for(RETENTION_S + 5)
+    history.power_cut()
+    assert history.request() == "wait"
+    history.start("s3")
+    history.sim.run_for(2)
+    assert history.request() == "unknown_session"
+    history.recover(folders={"s1": old})
+    assert history.request() == "unknown_session"
+
+
 def a_primary_that_is_cut_off_says_nothing():
     history = Doubted().lose()
     history.sim.faults.inject("partition")
@@ -370,7 +384,7 @@ MUTANTS = {
     ),
     "wait-unsaved": (
         a_phone_that_cannot_vouch_is_served_after_the_retention,
-        (Doubt.hold, "if request.position:", "if False:"),
+        (Doubt.hold, "if request.position", "if False"),
     ),
     "clear-short": (a_rider_waits_for_longer_than_the_retention, (Doubt.sure, "in named)", "in ())")),
     "wait-restamps": (
@@ -379,6 +393,7 @@ MUTANTS = {
     ),
     "wait-unlogged": (her_server_returns_in_a_power_cut, (SessionLog._take_standing, "entry.waits", "{}")),
     "wait-unmerged": (her_server_returns_and_leads, (Primary.__init__, "claim.waits", "()")),
+    "wait-outlives-doubt": (an_old_disk_returns_after_a_final_error, (Doubt._end, "self.void_waits()", "")),
     "unconfirmed": (
         a_primary_that_is_cut_off_says_nothing,
         (SessionManager._hold, "self._scheduler.outbox.post", "self._send"),

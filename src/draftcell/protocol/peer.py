@@ -124,6 +124,7 @@ class Wait(Struct, array_like=True, frozen=True, gc=False):
     position: Count
     text_hash: Hash | None
     line: Line
+    void: bool = False  # it cancels that wait, up to its own second
 
 
 Waits = dict[Wait, Second]  # each with the second of its line in which it was last asked

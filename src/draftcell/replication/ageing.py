@@ -13,6 +13,7 @@ from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.sessions import lines
+from draftcell.sessions.waits import standing
 
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
@@ -81,7 +82,7 @@ class Ageing:
         self._context.log("met a copy from a history that had closed this line, so every session's age starts again")
         primary.occupant.flush()
         primary.begin_line()
-        table.meet_waits({replace(wait, line=table.line): 0 for wait in table.waits})
+        table.meet_waits({replace(wait, line=table.line): 0 for wait in standing(table.waits)})
         for sessions in table.walk():
             moving = [session for session in sessions if session.touched != table.clock]
             for at in range(0, len(moving), CHUNK_SESSIONS):

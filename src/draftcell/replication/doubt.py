@@ -14,12 +14,14 @@ The record names the missing server, so takeovers inherit the doubt. A full cens
 from math import inf
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Piece, PreVote, Record, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
-from draftcell.sessions import lines
+from draftcell.sessions import lines, waits
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
@@ -66,7 +68,8 @@ class Doubt:
         table, copy = self._table, copy if copy and copy.head.phone == phone else None
         if not self.missing or (copy and lines.line_of(table.cleared.get(name, 0)) == table.line):
             return True
-        named = (wait for wait in table.waits if wait.session == name and wait.owner == owner(phone))
+        saved = {wait: second for wait, second in table.waits.items() if wait.session == name}
+        named = (wait for wait in waits.standing(saved) if wait.owner == owner(phone))
         return not self.left_s and all(copy and copy.begins_with(wait.position, wait.text_hash) for wait in named)
 
     def whole(self, session: Session) -> bool:
@@ -98,11 +101,15 @@ class Doubt:
         table = self._table
         if self.missing:
             self._waiting[request.session] = now
-        if request.position:
+        if request.position and (self.missing or self._matched(request)):
             wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
             own = (each.owner == wait.owner and each.line == wait.line for each in table.waits)
             if wait in table.waits or (len(table.waits) < MOST_WAITS and sum(own) < WAITS_A_PHONE):
                 table.meet_waits({wait: lines.second_of(table.clock)})
+
+    def _matched(self, named: Resume | Wait) -> bool:
+        copy = self._table.get(named.session)
+        return copy is not None and copy.begins_with(named.position, named.text_hash)
 
     def tick(self, now: float) -> None:
         """Call once the primary has inherited all that it can."""
@@ -128,3 +135,12 @@ class Doubt:
     def _end(self) -> None:
         self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} has answered")
         self.missing, self._waiting = (), {}
+        self.void_waits()
+
+    def void_waits(self) -> None:
+        """A cell with no doubt gives a final error for text that it lacks, so no old disk may bring that back."""
+        table, void = self._table, {}
+        for wait, second in waits.standing({} if self.missing else table.waits).items():
+            if not self._matched(wait):
+                void[replace(wait, void=True)] = second
+        table.meet_waits(void)

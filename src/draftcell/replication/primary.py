@@ -308,6 +308,7 @@ class Primary:
             missing = self.doubt.missing = self.census.left_out
             but = f" but {missing[0]}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
+            self.doubt.void_waits()
         complete = self._inheritance.review(self.membership.read_back, self.census.taken_at)
         if complete and self._streams.promote(self._context.clock.time()):
             self.write([])

@@ -144,7 +144,8 @@ class Table:
     def spare(self, theirs: Lines) -> list[Piece]:
         """A session that those marks would expire takes the stamp of a wait that it matches. Returns what to write."""
         marks, pieces = lines.marks_of(lines.news(self.lines, theirs)), []
-        for wait, second in waits.living(self.waits, marks).items() if marks.items() - self.marks.items() else ():
+        rising = marks.items() - self.marks.items()
+        for wait, second in waits.standing(waits.living(self.waits, marks) if rising else {}).items():
             session = self.get(wait.session)
             if session is None or not lines.expired(session.touched, marks):
                 continue

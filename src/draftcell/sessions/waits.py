@@ -1,8 +1,10 @@
 """The requests that were told to wait (`replication.doubt`). While one lives, no copy that matches it expires.
 
 A wait has a second in each line in which its phone asked, and expires by the same marks as sessions. So copies merge
-them by taking the larger second.
+them by taking the larger second. One is therefore never removed early, but cancelled by a twin that is `void`.
 """
+
+from msgspec.structs import replace
 
 from draftcell.protocol.peer import Waits
 from draftcell.sessions.lines import Marks
@@ -14,3 +16,7 @@ def news(ours: Waits, theirs: Waits) -> Waits:
 
 def living(waits: Waits, marks: Marks) -> Waits:
     return {wait: second for wait, second in waits.items() if second >= marks.get(wait.line, 0)}
+
+
+def standing(waits: Waits) -> Waits:
+    return {wait: second for wait, second in waits.items() if second > waits.get(replace(wait, void=True), -1)}
