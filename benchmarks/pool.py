@@ -7,9 +7,27 @@ import json
 import subprocess
 import sys
 import tomllib
+from collections import Counter
 from pathlib import Path
 
 import msgspec
+
+LONG_S = 1.8
+
+
+def long_waits(history: Path) -> dict[tuple[int, int], int]:
+    """How many ended in each second and cell, leaving out those that span a change of primary."""
+    cells, acked, counts = {}, dict[str, tuple[float, int]](), Counter[tuple[int, int]]()
+    with history.open("rb") as lines:
+        for row in map(msgspec.json.decode, lines):
+            if row["event"] == "ask":
+                cells[row["session"]] = row["cell"]
+            elif row["event"] == "ack":
+                at, epoch = acked.get(row["session"], (0.0, -1))
+                if epoch == row["epoch"] and row["t"] - at > LONG_S:
+                    counts[int(row["t"]), cells[row["session"]]] += 1
+                acked[row["session"]] = row["t"], row["epoch"]
+    return dict(sorted(counts.most_common(12)))
 
 
 def run(out: Path, name: str) -> str:
@@ -31,7 +49,8 @@ def run(out: Path, name: str) -> str:
         f" {report['refusals']} refusals, {report['seats_mean']} seats,"
         f" first token p99 {report['first_token_s']['p99']},"
         f" waits {report['longest_wait_without_fault_s']} and {report['longest_wait_s']}, busiest server {cpu}%,"
-        f" load late by {report['load_lateness_s']['p99']} s at p99"
+        f" load late by {report['load_lateness_s']['p99']} s at p99,"
+        f" long waits by second and cell {long_waits(folder / 'history.jsonl')}"
     )
 
 
