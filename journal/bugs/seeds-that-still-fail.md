@@ -20,7 +20,7 @@ A seed's run shifts with every change to the core, so none of those that are ope
 | 9201351, 9202027 at ffb7edf | The clock was a second or two ahead of the fleet's age | Each recovery begins in a second of its own, which is [paid back later](recoveries-age-sessions.md). These fleets had three in their first 5 s. c6dd04a does the same. Since 7ef7207 a recovery takes no second. |
 | 9202014 at ffb7edf | A wait of 2.08 s | Not traced |
 | 9202656 at ffb7edf | A phone had no share for 0.38 s | Not traced |
-| 10300242, just before a72ac28 | A resume in the fleet `third` was 0.14 s late | Not traced |
+| 10300242, just before a72ac28 | A resume in the fleet `third` was 0.14 s late | [A slow verifier was left only 4.2 s into the fault](slow-verifier-is-left-late.md#a-later-form). |
 | 9300444 at 3c30dc4 | fair was broken at 19.775 s, a session of phone 3 in cell 3 had waited 2.497 s | Not traced |
 | 9300745 at 3c30dc4 | fair was broken at 28.657 s, admitted phone 1 in cell 1 had under 0.1% of the uplink for 0.341 s | Not traced |
 

@@ -13,6 +13,14 @@ Replies resume up to 1.0 s after the 5 s, in 11 of 11 seeds. With a crash in pla
 
 The budget of a failover has 1 s for noticing the loss (`engine/recovery/bounds.py`). A verifier counts as slow after three slow batches, so the cell moves after 2.1 to 2.4 s.
 
+## A later form
+
+In seed 10300242, all six sessions fitted one slow batch, so they waited 0.6 s and the cell stayed. Then a new session just missed a batch.
+Its wait passed 1 s, which counts as failing on a slow verifier, 4.2 s into the fault and about 50 ms before the batch with its first token ended.
+The move threw that batch away, and the heir took 1.1 s to prefill the cell, so the session waited 2.14 s.
+
+Two cures are untried: leaving a slow verifier as soon as a standby is much quicker, and letting a batch that is nearly over end first.
+
 ## What was tried
 
 Counting it as slow after two very late batches moved the cell after 1.4 to 1.7 s. All of 12 seeds were still late, by 0.1 to 0.7 s, so that was not kept.

@@ -1,5 +1,7 @@
 """Faults that once took a storm of others to find: claims on a rolled-back record, and a rider behind newcomers."""
 
+from copy import deepcopy
+
 import pytest
 from msgspec.structs import replace
 from simulated import LONG, MODEL_SEED, Probe, flowing, running, scenario, stored, target
@@ -10,7 +12,8 @@ from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.watch import lengths_on_disk
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
-from draftcell.replication.catch_up import Adopted
+from draftcell.protocol.peer import Filled
+from draftcell.replication.catch_up import Adopted, CatchUp
 from draftcell.settings import ControlSettings
 
 
@@ -101,8 +104,10 @@ def test_tokens_adopted_from_another_copy_are_logged_after_those_that_were_waiti
     reply, written = target(LONG), len(session.tokens)
     session.tokens.append(reply[written])
     cell.service.scheduler.outbox.add_piece(session.piece(written))
-    session.tokens.extend(reply[written + 1 : written + 5])
-    cell.service.primary.adopted(Adopted([session.piece(written + 1)], []))
+    theirs, primary = deepcopy(session), cell.service.primary
+    theirs.tokens.extend(reply[written + 1 : written + 5])
+    catch_up = CatchUp(step := (0, primary.epoch, 0), True, pytest.fail)
+    primary._streams._take(catch_up, Filled(*step, [theirs.piece(written + 1)]), cell.context.clock.time(), 0.001)
     sim.run_for(0.5)
     assert [lengths_on_disk(machine, 0)[session.id] for machine in sim.members()] == [written + 5] * 3
 
