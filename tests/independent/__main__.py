@@ -42,6 +42,8 @@ LAYOUTS = {
     "wavering-network": Layout(servers=5, phones=(150, 40, 25), wavers=True, **POOL),
     "hub": Layout(servers=4, phones=(160, 80, 30), etcd=True, hub=True),
     "hub-pool": Layout(servers=4, phones=(120, 50, 20), hub=True, **POOL),
+    "small-hub": Layout(servers=3, phones=(120, 50), hub=True, **POOL),
+    "spares": Layout(servers=6, phones=(150,), etcd=True),
     "provider": Layout(servers=3, phones=(100,), etcd=False, secure=True, provider=True),
     "gateway": Layout(servers=4, phones=(100, 20), etcd=True, callers=12),
     "wavering-few": Layout(servers=4, phones=(20, 10), wavers=True, **POOL),

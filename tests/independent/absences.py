@@ -6,7 +6,6 @@ import shutil
 from functools import partial
 
 from .moments import Moments
-from .waits import RESUME_S
 
 
 class Absences(Moments):
@@ -15,14 +14,12 @@ class Absences(Moments):
         more += [self.only_good_disk_stays_down, self.lose_primary_as_doubt_ends]
         more += [self.fail_over_in_doubt] if len(self.everyone) > 3 else []
         more += [self.doubt_outlasts_retention] if self.fleet.layout.expires else []
+        if len(self.everyone) > 4 and len(self.fleet.layout.phones) == 1:
+            more += [self.lose_every_other_copy, self.lose_primary_behind_new_standby]
         return super().deck() | {fault.__name__: fault for fault in more}
 
     def cells_of(self, *numbers):
         return [cell for cell in range(len(self.fleet.layout.phones)) if {*numbers} <= self.fleet.candidates(cell)]
-
-    async def past_any_excuse(self):
-        """So that no later fault can excuse a late resume."""
-        await self.wait(RESUME_S + 0.2, RESUME_S + 1)
 
     @contextlib.asynccontextmanager
     async def absence(self):
@@ -122,3 +119,24 @@ class Absences(Moments):
             self.record("must_doubt", cells=[])
             self.fleet.servers[good].start()
         await self.past_any_excuse()
+
+    async def lose_every_other_copy(self):
+        """The standbys and the reserve die, and the servers that are left have never held the cell."""
+        holders = [number for number in self.everyone if number != self.primary][:3]
+        for number in set(self.everyone) - {self.primary, *holders}:
+            await self.crash(number, "wipe", partial(self.wait, 1, 2))
+            await self.wait(4, 5)
+        await asyncio.gather(*(self.crash(number, outage=partial(self.wait, 7, 7)) for number in holders))
+        await self.past_any_excuse()
+
+    async def lose_primary_behind_new_standby(self):
+        """That standby may have only the running sessions so far."""
+
+        async def three_are_dead():
+            return sum(not server.running for server in self.fleet.servers) == 3
+
+        async with self.during(self.lose_every_other_copy()):
+            await self.until(three_are_dead, 60)
+            await self.wait(0.3, 1.5)
+            with self.fault("last_copy", stops=True):
+                await self.crash(self.primary, self.rng.choice(["kill", "wipe"]), partial(self.wait, 7, 7))

@@ -20,6 +20,7 @@ from .record import (
     RESUME,
     STATUS,
     Violation,
+    doubt_of,
     is_relayed,
     vouch_of,
 )
@@ -52,6 +53,7 @@ class Session:
     served_at: float = 0
     vouched_at: float = -inf
     admitted_at: float = -inf
+    kept_at: float = 0
     kind: str | None = None  # if its phone never drafts a right token
 
 
@@ -70,6 +72,7 @@ class Link:
     epoch: int = 0
     serving: bool = False
     relayed: bool = False
+    doubt: int = 0
     opened_at: float = 0
     unanswered: dict = field(default_factory=lambda: defaultdict(deque))
     doubtful: dict = field(default_factory=lambda: defaultdict(deque))  # sent while it did not say that it serves
@@ -181,9 +184,14 @@ class RecordCheck:
         self._doubt_since = dict.fromkeys(event["cells"], self._t)
 
     def _on_cannot_vouch(self, event):
-        """Its seat went with the old primary, and this one gives it none."""
         self._unvouched_at[event["phone"]] = self._t
-        self.shares.release(event["phone"], self._t)
+
+    def _refused_in_doubt(self, phone, ticket, session):
+        """Its seat went with the old primary. Its request keeps the text alive, and waits even if that has expired."""
+        self.shares.release(phone, self._t)
+        session.kept_at, want = self._t, self._wants.get(phone)
+        if want and want.ticket == ticket and want.since - session.served_at >= self._retention_s:
+            want.limit_s = inf
 
     def _on_new_ticket(self, event):
         phone = event["phone"]
@@ -323,7 +331,7 @@ class RecordCheck:
     def _on_recv(self, event):
         phone, link, (tag, *fields) = event["phone"], self._links[event["link"]], event["message"]
         if tag == STATUS:
-            relayed = is_relayed(fields)
+            relayed, link.doubt = is_relayed(fields), doubt_of(fields)
             self._status(link, *fields[:2], relayed, self._urls.index(fields[2][0]) if relayed else link.server)
             return
         if tag == PREFIXES:
@@ -337,6 +345,8 @@ class RecordCheck:
             self._broken("padding", f"{who} got an ack of {event['size']} bytes")
         if tag in (ADMIT, ACK) or (tag == ERROR and fields[1] == "unknown_session"):
             self._check_doubt(who, link, session, "unknown_session" if tag == ERROR else "an answer")
+        if tag == REFUSE and link.doubt and session:
+            self._refused_in_doubt(phone, ticket, session)
         if tag in (REFUSE, ERROR):
             self.counts["refusals"] += tag == REFUSE
             self.counts["missing_texts"] += fields[1] == "missing_text"
@@ -414,7 +424,8 @@ class RecordCheck:
         link.acked_to[ticket] = end
         fresh = max(0, end - session.held) if position <= session.held else 0
         session.held += fresh
-        if is_answer and session.held > fresh and self._t - session.served_at > EXPIRY_LATE * self._retention_s:
+        idle_s = self._t - max(session.served_at, session.kept_at)
+        if is_answer and session.held > fresh and idle_s > EXPIRY_LATE * self._retention_s:
             self._broken("expiry", f"{who} was resumed {self._t - session.served_at:.0f} s after it was last served")
         if fresh or is_answer:
             session.served_at = self._t

@@ -137,6 +137,7 @@ class Combinations(Faults):
                     self.fleet.servers[number].start()
             await self.wait(4, 7)
             self.fleet.servers[good].start()
+        await self.past_any_excuse()
 
     async def wipe_each_in_turn(self):
         for number in self.rng.sample(self.everyone, 3):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .limits import break_limits
 from .mangling import mangle
+from .waits import RESUME_S
 
 SETTLE_S = 20
 DRAIN_S = 27
@@ -82,6 +83,10 @@ class Faults:
 
     async def wait(self, low_s, high_s):
         await asyncio.sleep(self.rng.uniform(low_s, high_s))
+
+    async def past_any_excuse(self):
+        """So that no later fault can excuse a late resume."""
+        await self.wait(RESUME_S + 0.2, RESUME_S + 1)
 
     async def outage(self):
         """From as short as a timeout to longer than the promise, which only a takeover can then keep."""

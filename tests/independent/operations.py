@@ -49,6 +49,7 @@ class Operations(Absences):
             shutil.rmtree(server.data, ignore_errors=True)
             await self.supervise(server, 6)
         await self.play("power_cut_bad_disk")
+        await self.past_any_excuse()
 
     async def flip_a_bit_on_every_disk(self):
         """No disk is whole, but each has what the others lack."""
@@ -59,6 +60,7 @@ class Operations(Absences):
                     if paths := sorted(server.data.glob(pattern)):
                         flip_a_bit(self.rng, self.rng.choice(paths))
                 server.start()
+        await self.past_any_excuse()
 
     async def erase_behind_a_dead_server(self):
         visitor, number = await self.visit(), self.any_member()
