@@ -23,8 +23,8 @@ class Engines:
         self.seeds, self.kept, self.hashing = {}, {}, True
         monkeypatch.setattr("draftcell.lab.sim.machine.Node", self._node)
 
-    def _node(self, name, *ports):
-        node, seed = Node(name, *ports), self.seeds.get(name, MODEL_SEED)
+    def _node(self, name, *ports, **keys):
+        node, seed = Node(name, *ports, **keys), self.seeds.get(name, MODEL_SEED)
         node.resources.verifier._settings = replace(node.resources.verifier._settings, seed=seed)
         if self.hashing:
             node.compare_engines(Agreement(seed, self.kept.get(name, 0), partial(self.kept.__setitem__, name)))
