@@ -44,7 +44,7 @@ On six real processes with 40,000 sessions of 1 kB, three servers were killed to
 | 7.66; 7.10; 6.77 s | 1.50; 1.37 s |
 
 A third run of the new code never got as far as its fault: its fleet was not whole after 60 s, and its logs were not kept. That did not recur in 14 real starts or 240 simulated ones.
-One second of the wait is the time for which a primary still counts on the servers that it has lost.
+One second of that wait was the time for which a primary still counted on the servers that it had lost, and among 150 phones it made waits of 2.3 s. A primary whose every link to them has closed now calls others at once, which gave 0.49 s in one run. Servers that fall silent with their links open still cost that second.
 
 ## How it was checked
 

@@ -105,6 +105,7 @@ class RealFleet:
         self.opened()
         wanted = min(self.settings.standbys, len(self.settings.servers) - 1)
         until(lambda: (seen := self.cell(name, cell)).get("serving") and len(seen["standbys"]) == wanted)
+        until(lambda: not self.cell(name, cell).get("missing"))
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text()

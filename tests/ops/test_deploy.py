@@ -63,6 +63,7 @@ TROUBLES = [
     ("NoFailover", 'draftcell_concern{cause="records"', "0x17 1x2"),
     ("NoFailover", 'draftcell_concern{cause="secrets"', "0x17 1x2"),
     *[("FailoverAtRisk", f'draftcell_concern{{cause="{cause}"', "0x16 1x3") for cause in RISKS],
+    ("InDoubt", 'draftcell_concern{cause="doubt"', "0x9 1x10"),
     ("CertificateEnding", 'draftcell_concern{cause="certificate"', "0x19 1"),
     ("CannotMove", 'draftcell_concern{cause="handover"', "0x5 1x14"),
     ("FewFilesLeft", "process_open_fds", "60000x20"),

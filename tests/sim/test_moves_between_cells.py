@@ -177,6 +177,7 @@ def test_a_disk_that_missed_a_move_in_the_same_epoch_does_not_bring_back_the_oth
     shown = early + leave(sim, second)
     start = sim.faults.inject("kill", sim.machines[away])
     sim.run_for(1)
+    sim.watch.excuse(wire.session_id("probe", LONG))  # her own text replaces a longer one, which she never took
     back = resume(Probe(sim), shown, from_cell=4)
     back.wait_for(wire.Ack)
     shown += leave(sim, back)

@@ -37,7 +37,7 @@ def test_the_short_copy_of_a_server_that_was_away_expires_with_the_others(away, 
         sim.faults.inject("power_cut" if then == "restart" else then, sim.machines["s1"])()
     sim.reload(fleet)
     wake()
-    sim.run_until(sim.serving, 8, "the cell to be served")
+    sim.run_until(sim.whole, 8, "the cell to be served with no doubt")
     probe = Probe(sim)
     probe.resume(LONG, 0)
     sim.run_for(3)

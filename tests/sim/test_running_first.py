@@ -20,7 +20,7 @@ def slow_catch_ups(monkeypatch):
 
 def lose_every_standby():
     """The probe's reply is at rest by then, and among the last that a new standby would get."""
-    riders = {"count": 8, "reply_tokens": 3, "stay_s": 6}, {"count": 4, "reply_tokens": 3000}
+    riders = {"count": 8, "reply_tokens": 3, "stay_s": 6}, {"count": 12, "reply_tokens": 3000}
     sim = wavering(*riders, servers=6, station_round_trip_ms=20)
     sim.run_for(3)
     (probe := Probe(sim)).ask(LONG)

@@ -257,6 +257,10 @@ class Primary:
         if follower is not None and follower.lost_at is None:
             now = follower.lost_at = self._context.clock.time()
             follower.restart(now)
+            backers = [self.in_sync.followers.get(member.name, follower) for member in self.membership.record.backers]
+            if all(each.lost_at is not None for each in backers):  # acks have stopped, so others are called at once
+                for each in backers:
+                    each.heard_at = -inf
             self.write([])
 
     def receive(self, sender: Member, message: peer.FromStandby) -> None:
