@@ -40,7 +40,7 @@ def test_drain_undo_and_reload(tmp_path):
     with real_fleet(tmp_path, secure=True) as fleet:
         table, epoch = fleet.run("status"), str(fleet.cell("a")["epoch"])
         assert table.returncode == 0
-        assert table.stdout.splitlines()[1].split() == ["0", "a", "b", "c", epoch, "0", "0", "2.0", "serving"]
+        assert table.stdout.splitlines()[1].split() == ["0", "a", "b", "c", epoch, "0", "0", "-", "-", "serving"]
 
         assert "safe to stop" in fleet.run("drain", "a").stdout
         seen = json.loads(fleet.run("status", "--json").stdout)

@@ -28,7 +28,7 @@ def test_nor_do_prompts_far_longer_than_the_recent_ones(phones):
     sim = running({"count": phones, "reply_tokens": 150, "think_s": 0, "channel": 0.3}, uplink={"capacity_mbit_s": 1})
     for rider in sim.riders.values():
         ask = rider.phone.ask
-        rider.phone.ask = lambda request, to, ask=ask: ask(replace(request, prompt="x" * 100_000), to)
+        rider.phone.ask = lambda request, to, new, ask=ask: ask(replace(request, prompt="x" * 100_000), to, new=new)
     sim.run_for(60)
     assert epochs(sim) == 1
 
