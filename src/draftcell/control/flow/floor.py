@@ -11,7 +11,7 @@ from draftcell.settings import LEAST_FLOOR_TOKENS_S, ControlSettings
 
 READING_TOKENS_S = 5.0
 READING_FLOOR = 1.2 * READING_TOKENS_S  # a rider also waits for each first token, and a floor forgives old debts
-ROOMY_TOKENS_S = 1.4 * READING_TOKENS_S, 1.7 * READING_TOKENS_S  # the mean rates between which it rises to that
+ROOMY_TOKENS_S = 1.5 * READING_TOKENS_S, 1.7 * READING_TOKENS_S  # the mean rates between which it rises to that
 MOST_COST = 0.01  # of the goodput
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
