@@ -71,6 +71,9 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | 952cd9c, 4df3f4c | Tests that expected a dark cell expect doubt. The watch excuses text and epochs that only the missing server has. | A request with no vouch must get neither a token nor an error, and text that is shown during the doubt is owed. |
 | fba5135 | A listed standby may lack the archive, on its own word. | Each ack is still checked against that standby's disk. Planted bugs show that it can neither lead nor second a takeover. |
 | b360652 | A wide fleet may prefill 20% of its text in 5 s, where it was 10%. | The 10% holds for text at home, and long texts on helpers now have a second copy. The commit's message leaves the doubled total out. |
+| 614ea10 | After a stalling primary, a successor with a slow store has 0.4 s for its first acks, where it had 0.3. | The old test counted the old primary's acks. With a quick store the limit falls to 0.21 s. A successor that waits for the old primary was planted, and fails all four cases. |
+| c2a0880 | A test of moves excuses one session to the watch once, and one of removed cells waits for the doubt to end. | The watch cannot know that the rider never took the longer text. It follows the session again from its next ack, and neither test's own checks change. |
+| fb63257, d67c994 | The independent check lets phones that cannot vouch wait for an absent server. | Phones that vouch earn no time, and silence is still required with two away. Planted records show most of the new rules failing. |
 | a82b749 | 25 tests of odd engines went, and a first hash no longer waits for a dead server. | Nearly all needed two releases at once. Saved text is still guarded, with any of the servers odd or wiped. |
 
 ### As strict
@@ -80,6 +83,8 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | c1e31a9 | The tests of SQLite's files went. | Damage during a write has the same six forms, with a writer that goes on or dies. The index, cut files, overwritten files and the full disk each have a twin in `tests/disk`. |
 | c420989 | Two new faults of the radio count as cuts of the phones. | No earlier fault gains an excuse. They allow 5 s, so `test_dropouts.py` holds a change of address to 1 s. |
 | b517eee | A reply that crashes one engine goes on. | The old tests held the fault. The new ones allow one helper's crash, and no more. |
+| 614ea10, 461ebbc | Three more tests rested on a lucky draw, and two on an old name. One for an older standby went. | A limit of 0.9 s is now 0.6 s, and a least wait must now match the phone's to 21 ms. The replay has more phones. |
+| c2a0880 | The loss of every standby has 12 running replies, and not 4. | The product passes with 4 too, but one planted bug then gets through. |
 | ac275f5 | The independent check lost its rolling upgrade. | Its excuse for unpadded acks went too. |
 | 65c4d05, 5e6d9a7, 0d70f2f | Tables for the wait's budget, the floor and the shared cache | The first keeps its figures, and the others follow new rules. |
 
