@@ -103,7 +103,7 @@ class Line:
         places = self._wanted_s.argsort()[:count]
         if count == slots:
             order = self._promised_s.argsort()
-            must = order[: due(self._promised_s[order], slots, checks_s)]
+            must = order[: due(self._promised_s[order], slots, checks_s, chunk_s, min(backlog_s, chunk_s))]
             places = np.concatenate([must, np.setdiff1d(places, must, assume_unique=True)])[:slots]
         cells = np.repeat(np.arange(len(self._seats)), list(map(len, self._seats)))[places]
         return [np.concatenate(self._seats)[places[cells == cell]] for cell in range(len(self._seats))]
