@@ -12,7 +12,7 @@ helper otherwise had just its due turns. A station with batches of 400 ms gave 2
   and is out of reach while the verifier gives only due turns.
 - **Loans.** While a helper has one, the next waits until it is half a batch.
 - **Whole copies** (b360652) draw a session to or from home by the same comparison. Without that, a helper that came back stayed empty until replies ended.
-- **The floor** (5e6d9a7) is 6 where the mean rate is 8.5 or more. A floor of 5 gave the slowest 5% only 4.6 on `rush-hour`.
+- **The floor** (5e6d9a7) is 6 where the mean rate is 8.5 or more. A floor of 5 gave the slowest 5% only 4.6 on `rush-hour`. It begins to rise at a mean of 7.5. Beginning at 7 cost `ranked-token-cost` goodput for nothing.
 
 ## What each change gave
 
@@ -48,13 +48,16 @@ The slow station's six riders got 46 tokens/s each, in one real run.
 | `rush-hour`, simulated like the rest; its slowest 5% | 6,305; 4.6 | 6,263; 5.3 |
 | `token-cost`; `weak-signal` | 4,044; 2,965 | 4,052; 2,968 |
 | `assistant-fleet`, from 25 to 45 s | 27,338 | 27,910 |
+| `network`, from 25 to 42 s; its loans a second | 22,289; 2 | 22,140; 1,093 |
 | `helper-lost`; its first token at p99; its slowest resume | 3,883; 6.9 s; 2.7 s | 4,189; 9.3 s; 3.1 s |
 | `train-moves`; `full-heirs` | 3,613; 7,081 | 3,808; 7,046 |
 | 120 random fleets from seed 7300000, against 6b1ba53; their refusals | 50,087; 43,018 | 50,015; 43,204 |
 | 90 with `--uneven` from 7200000; their refusals | 48,833; 16,345 | 52,567; 16,353 |
 
 The worst of the 120 lost 12% (seed 7300044), and the worst of the 90 lost 6%. In seed 7300113 an heir's own cell got no token in the run, [as is known](bugs/full-cell-shuts-its-heir.md) with slow batches.
-6b1ba53 passed that one and resumed late in 7300094. In two uneven fleets a slow station with five seats let no new request in for 15 s, both before and after.
+6b1ba53 passed that one and resumed late in 7300094. In two uneven fleets a slow station with five seats let no new request in for 15 s, both before and after. After the second fix below, 150 fresh uneven fleets from seed 7400000 kept every promise.
+
+`network` gains nothing, since every verifier was already full. A few sessions of each busier station scatter over many helpers, so a loan holds 1.3 turns.
 
 ## What went wrong
 
