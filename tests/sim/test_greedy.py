@@ -49,6 +49,14 @@ def test_its_prefill_takes_a_small_part_of_the_verifier(habit):
     assert phone.admissions > 2
 
 
+def test_others_keep_their_usual_turns_while_a_reply_that_it_went_back_to_is_prefilled():
+    sim = shared(busy_cell)
+    phone = greedy(sim, "switches")
+    sim.run_until(lambda: phone.admissions == 2, 40, "both sessions")
+    slowest = min(tokens_s(sim, range(RIDERS), for_s=1) for _ in range(20))
+    assert slowest > 3 * RIDERS and phone.admissions > 2
+
+
 def test_its_quotes_take_a_small_part_of_the_server(monkeypatch):
     sim, decoded = busy_cell(), []
     probe = Probe(sim, name="greedy")

@@ -69,6 +69,7 @@ class CellScheduler:
         order = NO_DRAFT
         if not session.finish:
             self.running += 1
+            self.placement.swapped.discard(seat.number)
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
             self.deadlines.started(seat.number, excused_s)

@@ -55,6 +55,7 @@ class Placement:
         self.hosted = np.zeros(MAX_SEATS, dtype=bool)  # can be checked on its helper
         self.unserved = np.zeros(MAX_SEATS, dtype=bool)  # has had no turn there yet
         self.unadmitted = np.zeros(MAX_SEATS, dtype=bool)
+        self.swapped: set[int] = set()  # by their phones, for a reply that they had left. Nobody owes them haste.
         self.homeless = False  # some text has no host
         self.invited: list[Helper] = []  # where new sessions may start, besides at home
         self.slowest_host = prefill.pace.speed  # of the helpers that check its sessions, or else this server
@@ -110,7 +111,10 @@ class Placement:
     def add(self, seat: int, session: Session, new: bool, now: float) -> CachedText:
         text = self.prefill.cache.open(session.id, session.head.request, session.tokens, owner(session.head.phone))
         text.prefilled = lambda: self._prefilled.append(seat)
+        swapped = not new and session.id in self.began and seat in self.texts
         self.remove(seat, now)
+        if swapped:
+            self.swapped.add(seat)
         self.texts[seat], self.seats[session.id] = text, seat
         self.place(seat, new, now)
         return text
@@ -214,6 +218,7 @@ class Placement:
             self.ready[seat], self.host[seat] = True, HOME
             self.hosted[seat] = self.unadmitted[seat] = False
             self._unclaimed_until.pop(seat, None)
+            self.swapped.discard(seat)
             del self.texts[seat], self.seats[text.entry.key]
             self.prefill.close(text, now)
             for helper in self._helpers.all.values():
@@ -384,7 +389,7 @@ class Placement:
         self.unserved[seats] = False
 
     def _rank(self, seat: int) -> Rank:
-        return Rank.NEW if self.unadmitted[seat] else Rank.URGENT
+        return Rank.NEW if self.unadmitted[seat] or seat in self.swapped else Rank.URGENT
 
     def _unhost(self, seat: int) -> None:
         self._send_away(seat, NOWHERE)
