@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from simulated import LONG, Probe, events, flowing, longest_gap_s, running
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.crowd import FLOOR
@@ -66,6 +67,30 @@ def test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink(tmp_pa
         sum(len(row["tokens"]) for row in rows if row["event"] == "ack" and at <= row["t"] < at + 5) for at in (10, 23)
     )
     assert after > 0.9 * before
+
+
+def test_a_planned_move_finds_a_thin_uplink_clear_of_drafts():
+    riders = {"count": 80, "channel": [0.15, 1], "reply_tokens": 3000}
+    sim = running(riders, max_batch=16, uplink={"capacity_mbit_s": 0.3}, for_s=25)
+    assert len(flowing(sim)) == 80
+    old, since_s = sim.primary(), sim.now_s
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 10, "a handover")
+    sim.run_for(3)
+    assert longest_gap_s(sim, since_s) < 1.0
+
+
+def test_the_last_phone_to_follow_a_move_has_a_thin_uplinks_spare_for_two_seconds():
+    sim = running({"count": 6, "reply_tokens": 3000}, uplink={"capacity_mbit_s": 2})
+    old = sim.primary()
+    Probe(sim).ask(LONG)
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old, 8, "a handover")
+    shares = []
+    for _ in range(2):
+        sim.run_for(1.3)
+        shares.append(next(row["set"]["probe"] for row in reversed(events(sim, "shares")) if "probe" in row["set"]))
+    assert shares[0] > 0.9 and shares[1] < 0.05
 
 
 def test_cohorts_in_a_cell_that_its_verifier_can_only_just_serve_keep_slack_for_a_fault():

@@ -15,16 +15,16 @@ def slow_fleet(slots, prefill_token_ms, cache_tokens, cells, **keys):
     return sim
 
 
-def drain(sim):
+def drain(sim, within_s=90):
     old = sim.primary()
     sim.faults.inject("drain")
-    sim.run_until(lambda: not old.process.alive, 90, "the drain to end")
+    sim.run_until(lambda: not old.process.alive, within_s, "the drain to end")
     sim.conclude()
 
 
 def test_a_drain_allows_for_the_prefill_that_its_successor_has_left():
     cells = [(31, 300, 40), (31, 900, 40), (9, 300, 150), (31, 300, 40)]
-    drain(slow_fleet(16, 1.0, 23_200, cells, lend=False, seed=11))
+    drain(slow_fleet(16, 1.0, 23_200, cells, lend=False, seed=11), within_s=30)  # so not to the busy standby
 
 
 def test_a_drain_draws_sessions_to_busy_helpers_only_as_their_waits_allow():

@@ -209,7 +209,7 @@ class Service:
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         self.handover.consider(now, own, self._plight(now, relays))
         deadlines, handover = self.scheduler.deadlines, self.handover
-        deadlines.leaving = handover.leaving
+        deadlines.leaving, self.scheduler.controller.hushed = handover.leaving, handover.hushed
         deadlines.outgrown = self.guard.outgrown
         deadlines.tight = (handover.tight and self._resources.prefill.needed) or deadlines.outgrown
 
@@ -236,7 +236,8 @@ class Service:
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
-        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled)
+        thin = self.scheduler.controller.reserves.thin
+        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, thin)
 
     def _seated(self) -> Iterable[Seat]:
         return (seat for seat in self.scheduler.seats.by_phone.values() if seat.interrupted or seat.connection)

@@ -24,7 +24,9 @@ ANSWER_WITHIN_S = 2.5
 LAST_EPOCH = 2**63  # a shaper that names one above this is broken
 
 
-def allot(wishes: Mapping[str, float], returning: list[str], capacity: int = WHOLE_UPLINK) -> dict[str, int]:
+def allot(
+    wishes: Mapping[str, float], returning: list[str], capacity: int = WHOLE_UPLINK, most_boost: int = RETURNING_SHARE
+) -> dict[str, int]:
     """Give every phone the floor. What is left goes first to those that are reconnecting, then as wished.
 
     Those that are reconnecting get their own wishes, which are largest for the weakest, and then an equal boost.
@@ -33,7 +35,7 @@ def allot(wishes: Mapping[str, float], returning: list[str], capacity: int = WHO
     extras = {phone: max(0, int(wish * WHOLE_UPLINK) - FLOOR_SHARE) for phone, wish in wishes.items()}
     first = _fit({phone: min(extras.pop(phone), RETURNING_SHARE) for phone in returning}, spare)
     spare -= sum(first.values()) - FLOOR_SHARE * len(first)
-    boost = min(RETURNING_SHARE, spare // len(returning)) if returning else 0
+    boost = min(most_boost, spare // len(returning)) if returning else 0
     return _fit(extras, spare - boost * len(returning)) | {phone: share + boost for phone, share in first.items()}
 
 

@@ -11,6 +11,7 @@ from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.engine.recovery.bounds import MOVE_S
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
@@ -24,6 +25,8 @@ SLOWER = 1.25  # times as long; like verifiers are measured to differ by less
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
 SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
 RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use its relay until their own links wake
+HUSH_S = 1.0  # for every phone to hear that it must stop drafting, and for the last drafts to go up
+BUSIER = 1.5  # times the riders; a standby that is being prefilled is not given up for one that is much like it
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
@@ -47,6 +50,7 @@ class Handover:
         self.closing = False  # to new sessions, so that it becomes quick enough
         self.leaving = False  # it will be made as soon as the waits in progress are at their shortest
         self.tight = False  # and only once the successor's batches are short, and its copies have caught up
+        self.hushed = False  # and once a thin uplink is clear of drafts
         self.reason = ""  # for which a standby is being asked to take the cell
         self._context = context
         self._primary = primary
@@ -76,6 +80,7 @@ class Handover:
         if not (self._unplanned(fit, plight, now) or self._planned(fit, own, plight, now)):
             self._awaited = "", False, inf
         self.tight &= self.leaving
+        self.hushed = self.leaving and plight.thin
         self.closing |= closed and (own.draining or self.leaving)  # or those who were refused would fill it again
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
@@ -118,12 +123,17 @@ class Handover:
             if self._guard.hosted or self._guard.move_s > plight.load.batch_s:
                 gap_s += plight.load.batch_s
             self.tight |= plight.load.longest_wait_s(gap_s) + plight.load.batch_s > PROMISED_WAIT_S
-            if (forced and overdue) or rule.timely(plight, gap_s, overdue):
+            clear = not (plight.thin and plight.sessions) or now > self._cleared_at + HUSH_S
+            if (forced and overdue) or (clear and rule.timely(plight, gap_s, overdue)):
                 self._cleared_at = -inf
                 self._ask(successor, reason, 0.0, now)
             else:
                 self.closing |= overdue
             return True
+        if not plight.pooled and self._guard.move_s > MOVE_S and now > self._draining_since + PROMISED_RESUME_S:
+            roomy = [each.condition for each in wanted if not each.condition.lacks(plight.sessions)]
+            if any(BUSIER * each.seats < successor.condition.seats for each in roomy):
+                successor.passed_over_at = now  # its own riders leave its copies no time to catch up
         unready = len(wanted) > 1 and successor.unready(plight.sessions, now)
         return bool(unready) and self._await(successor, STRAGGLERS_S, now)
 

@@ -54,6 +54,7 @@ class Plight(NamedTuple):
     relays: Sequence[str] = ()  # a standby for each reply that goes through one
     stopping: bool = False  # a drain has had its last call
     pooled: bool = False  # other verifiers may take its turns
+    thin: bool = False  # its uplink takes about a second to carry the cell's resumes
 
 
 def failing(own: Plight) -> bool:

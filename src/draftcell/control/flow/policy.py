@@ -174,9 +174,8 @@ class Flow(Controller):
         if seat in uploads.pending and self.estimates.timed[seat]:
             uploads.settle(seat, now, bidder.unsent(now))
         slow = bidder.plan.slow
-        order = bidder.give_order(
-            now, held, remaining, uploads.may_order(seat, now) if slow else seat not in uploads.pending
-        )
+        may_draft = not self.hushed and (uploads.may_order(seat, now) if slow else seat not in uploads.pending)
+        order = bidder.give_order(now, held, remaining, may_draft)
         if slow:
             uploads.ordered(seat, bidder.wanted - held, now)
         if self._grants.on and (order.send_at or seat not in uploads.pending):

@@ -9,8 +9,16 @@ from math import inf
 from draftcell.control.base import Controller
 from draftcell.control.estimates.uploads import LONGEST_EXCUSE_S, SILENT_S
 from draftcell.engine.seating.seat import STARTING, Seat
-from draftcell.protocol.limits import FLOOR_SHARE, MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, WHOLE_UPLINK
-from draftcell.uplink.shares import HEADROOM_SEATS, ShareTable, allot
+from draftcell.protocol.limits import (
+    FLOOR_SHARE,
+    MAX_ADMITTED,
+    MAX_SEATS,
+    PROMISED_RESUME_S,
+    PROMISED_WAIT_S,
+    SEAT_KEPT_S,
+    WHOLE_UPLINK,
+)
+from draftcell.uplink.shares import HEADROOM_SEATS, RETURNING_SHARE, ShareTable, allot
 
 UPLOAD_WITHIN_S = 120.0  # for which a seat is held for a long request
 JOINING_SHARE = WHOLE_UPLINK // 10  # left unshared meanwhile, since phones open their links on idle airtime
@@ -171,4 +179,6 @@ class Seats:
             wishes |= {phone: self._inherited.get(phone, 0) / WHOLE_UPLINK for phone in returning}
         if self._uploading and 2 * len(self) <= self.controller.reserves.most_seats:
             capacity = min(capacity, WHOLE_UPLINK - JOINING_SHARE)
-        self.table.replace(allot(wishes, returning, capacity))
+        # A move may catch a weak newcomer with no spare link. On a thin uplink, the usual boost is too slow for that.
+        moved = self.controller.reserves.thin and self.served_s < PROMISED_WAIT_S
+        self.table.replace(allot(wishes, returning, capacity, capacity if moved else RETURNING_SHARE))
