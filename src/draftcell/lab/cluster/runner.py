@@ -30,13 +30,14 @@ LOGS = "process-logs"
 HEAD_START_S = 2.0  # for the phones' processes to load
 TICK_S = 1.0
 ENDS_WITHIN_S = 15.0
+CORES = os.cpu_count() or 1
 
 
 class Setup(Struct, frozen=True):
     control: ControlSettings = ControlSettings()
     etcd: bool = False  # `RunOptions` says what this and the next gain, why they are off, and when to turn them on
     secure: bool = False
-    load_processes: int = os.cpu_count() or 1  # at most
+    load_processes: int = max(CORES // 2, min(CORES, 8))  # at most; one on every core would keep the servers waiting
 
 
 class _Run:
