@@ -1,0 +1,73 @@
+# A hub: workers, and one owner of the verifier
+
+## The problem
+
+`scenarios/hub.toml` puts eight cells of 1,000 phones on one verifier, which checks 256 sequences in 10 ms. In 0.4.0 one thread ran them all. It gave 9,500 to 28,000 tokens/s, and riders waited up to 18 s with no fault.
+The simulator, where computing is free, gave 75,000 with the same controller. So the limit was the thread.
+
+## The roofline
+
+The verifier gives 25,600 turns a second, or one each 39 µs. The best drafts that these phones could send would make that 87,300 tokens/s. This is what a turn cost in the run that kept the verifier fully busy:
+
+| Process | Cores | µs a turn |
+| --- | --- | --- |
+| Eight workers | 2.68 | 105 |
+| Three fronts | 1.01 | 39 |
+| The station | 0.56 | 22, of which packing and the stand-in's hashing take 8.5 when timed alone |
+| Eight writers | 0.13 | 5 |
+| Each standby, in all | 1.68 | 66 |
+| The simulated crowd and its shapers | 15 | 585 |
+
+So a hub needs over four cores, and no tuning of one thread would do. Once the verifier never idles, only longer drafts can add tokens.
+
+## The design, and what lost
+
+Only the rows with figures were built. The others lost on paper.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| What is a worker? | A whole `Node`, with the server's name, a start of its own, and a fixed set of cells. No rule of replication changed: a restarted worker vouches for nothing, and a machine has one copy of a cell. | Workers that only schedule, under one replicating process. Every piece would cross that process, and a start could no longer speak for a copy. |
+| How does a phone reach its worker? | Fronts share the port, and pass each link on by its hello. | A front for each worker. The cell is named inside TLS, so that needs more ports or new phones. |
+| How do servers reach a worker? | Greetings and echoes say which worker has which cell, and a link joins two processes. The station passes incoming links on unread. | Lanes that follow from the fleet file. An edit would move cells between processes, and servers that reload in turn would disagree. |
+| How is time shared? | Each worker plans slices for a smaller verifier, in proportion to its sessions. The owner packs them first come, first served, and splits them to fill batches. The batch loop did not change. | The owner calling each worker just before a batch. A worker answers in about a batch's time, so batches would leave half empty. |
+| Who measures the cost? | The owner. Workers get its fit, scaled by their share. | Each worker timing its own slices. The others' time would look like a fixed cost, which rewards long drafts, and a new worker's probes would delay the rest. |
+| Who counts the cache? | Each worker, within room that the owner moves between them. The owner holds a prefix once, and skips a second worker's prefill of it. | One account in the owner. Every plan would need a round trip. |
+
+Slices follow sessions, and not yet the cells' bids. That gives every cell the same round of turns, as one planner did, and makes the workers' admission tests add up to the verifier's.
+
+## What each change gained
+
+**Workers.** On 32 virtual cores, alternating with 0.4.0. That release cannot read the file, so it ran the same crowd and verifier for 20 s from a script, with riders joining over 5 s and not 15.
+The machine's host had other tenants. The last column is how long its cores, summed, waited for the host during the step that held the run.
+
+| | Tokens/s | Verifier busy | Longest wait | µs of CPU a token | Waited for the host |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 12,601; 28,023; 9,462 | | 18.2; 3.2; 12.4 s | | 76; 0; 3 s |
+| Eight workers | 65,098; 72,843; 71,448 | 91%; 100%; 99% | 1.16; 0.88; 0.91 s | 71; 60; 65 | 219; 7; 86 s |
+
+All three runs with workers kept every promise, gave the slowest 5% at least 4.4 tokens/s, and took 1.3 GB. Only one reached the goal of 72,000.
+
+**The round.** A round is the batches in which each worker has one slice. A longer one means fewer plans and saves, and staler drafts. Simulated, one process gave 74,955, and rounds of two, three and four gave 76,245, 74,734 and 73,863.
+In one short real run each, three gave 73,502 at 57 µs a token. Two gave 73,146 at 63 µs, with the crowd's naps below, as the queue sometimes ran dry. So a round lasts up to 35 ms.
+
+**Lingering.** At first the owner began a batch as soon as the last had ended (5e1af9e). Workers that it had just answered missed it, and fell into alternate batches. It now waits for them, for up to a quarter of the fixed cost, unless the batch is full.
+In the simulator a quiet hub went from 440 to 599 tokens/s, where one process gives 632. An uneven one went from 3,480 to 3,943, against 3,858.
+
+**Room in the cache.** The first rule cut every worker's wish by the same part (fa4b656). On a tight cache no worker then had room for a whole new text, and one cell was never served. Meeting the smallest wish first was worse:
+an inherited session waited 4.3 s, since refused newcomers counted for as much, and an idle worker kept warm text beyond its limit. Room now goes to sessions, then to neighbours' claims, then to newcomers, and a worker drops what no longer fits (0d70f2f).
+
+**The crowd's processes.** The first real runs left the verifier idle for up to 12%. I guessed that the queue of slices was too shallow, but a batch was queued in all but 3 of 500. I then blamed the history's writes, which took 17 ms in 5 s.
+The station was waiting for a core, for 2.3 s in 5.5, behind 32 crowd processes and the host. With 16 that fell to 0.4 s, and goodput went from 65,151 to 73,502. The host was also quieter in the second run, so the two causes are not separated.
+Having the crowd nap for 1 ms gave 72,300 and saved it no CPU, and was not kept.
+
+## What is still short
+
+- **`hub-lost`,** shortened, gave 53,301 and 52,778 tokens/s before its fault, against a goal of 65,000. Every rider resumed, within 3.1 and 2.4 s. Simulated, it gives 66,700 with workers and 74,100 in one process.
+  Its riders have a turn each 120 ms, so a 30 ms slice probably costs them more than the hub's.
+- **Long prompts, or a tight cache.** On small random hubs in the simulator, workers mostly gave 90% or more of one process's goodput. With prompts of up to 1,000 tokens they gave 47% to 92%.
+  A worker's share follows its sessions, and so does not count the prefill that it has waiting. Of 44 such hubs with a fault each, one broke a promise, after a power cut, and did so in one process too.
+- **Two cores** gave 44,004 tokens/s with two workers, but [some waits were late](bugs/hub-on-two-cores.md).
+- **TLS** is tested on small hubs, and has not been measured at full size.
+- **CPU** is 60 µs a token, against a goal of 40. No work was done on the cost of a turn.
+- **Plug-in engines** run as one process, since servers compare those by the text that one process holds.
+- The simulator's workers live and die together, and `chaos` draws none. The bench's disk and clock faults do not reach workers.
