@@ -78,6 +78,38 @@ Three testers made the seventh check, and a row is broken if any of them found i
 | P59 | Held | Held |
 | P60 | Held. `check` passes the same three unclear plants. | Held. `check` passes the same three unclear plants. |
 
+## Storms on the rules of 0.5.0
+
+A model that wrote none of the code read the new data folder, erasure, expiry, doubt and workers for holes, and then ran `tests/independent/storm` on real servers and one etcd member. It mended the faults of the data folder itself.
+The 28 runs that ended with a count had 1.65 million tokens, 3,320 moves and 221,733 checks of a session against the read-back. The machine's load was 37 to 91, so no wait was judged.
+
+| Storms | Rounds | Result |
+| --- | --- | --- |
+| Files flipped, cut, zeroed, deleted, swapped or partly restored, running or stopped | 115 | **Broken** by [swapped cell folders](bugs/misplaced-files.md), and held after the fix |
+| A backup's files added just before `erase` | 43 | **Broken** [in three ways](bugs/misplaced-files.md), and held after the fixes |
+| `erase` with a dead or paused server, a power cut in its compaction, or outside readers | 28 | Held |
+| Only the store or one disk remembers an erasure | 9 | Held, but for the key deleted by hand below |
+| Old and blank disks with a restored store; a cell out of the fleet file for a moment | 35 | Held. Nothing expired early in any run. |
+| Full disks, on file systems of 12 MB | 10 | Held |
+| `upgrade` from 7c6e92c, b130ed3 and 6b1ba53, with killed first starts and an old disk | 4 | Held |
+| Doubt, with a dead or paused server that often had the only copy; apps of 0.4.0 and the gateway | 81 | No token was lost or changed. Expired replies came back in two ways, below. |
+| The primary dies and forgets, before a new standby has the archive | 11 | Held |
+| Single workers, writers and the verifier's owner killed or paused | 20 | Held |
+
+- **A saved request brought back its expired reply** from an old disk, after the doubt had ended, and once with 30 of its 40 tokens. The tester first excused that as what the rule says. 12df36c fixed it.
+  The storms no longer judge a reply that was left waiting, since its missing server may rightly keep it; a history in `tests/sim/test_vouching.py` does.
+- **[A forgotten epoch](bugs/forgotten-epoch-brings-back-text.md)** brought back 11 expired replies.
+- **An erasure's key that is deleted from etcd by hand is not put back** while the key of the sums is left, since servers compare only those. Restoring every disk then undid the erasure, as the manual says of one that nothing remembers.
+  The storm now deletes only the sums, or all of the keys.
+- Three new sessions were erased when the only disk that knew of their rider's erasure returned. The manual says so, and the checker now allows it.
+- At 6471bc3 a hub replaced its workers one at a time. One that hung as it started kept another away for the 20 s that were watched.
+- About 600 odd tokens signed by an identity provider raised nothing unexpected, and none passed for an operator's or a server's. On a real hub, wrong kinds of token and odd download paths were refused. An odd name under `[publish]` got a useless error (ff27c01).
+
+With doubt planted out, so that every session counted as cleared, one run reported 18 faults. An earlier one reported none, as its seed restored no disk.
+Seven runs were spoiled or stopped by the tester's own mistakes: a deleted `lineage.json`, which a wavering engine rightly cannot replace, a port that another program took, a crash of the checker, and four that needed a larger archive or a cell at home.
+
+Not tried: unsynced writes, wrong dates, partitions, an upgrade from 860d88a, a cell removed for longer than the retention, and the JavaScript client. Workers and upgrades ran the stand-in, which does not waver.
+
 ## After the last fixes
 
 A short check at 3c30dc4, which has the final source, had no wrong or lost token. It gave no verdict for each row.

@@ -7,6 +7,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | open | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | fixed | the review of 0.3.0 |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | open | the authors of the Responses API and of the set of erasures |
@@ -205,3 +206,4 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [New weights written over the old file changed a running model](weights-written-over.md) | fixed | the review of 0.3.0 |
 | [A grammar's time and a quoted prompt were charged to nobody](work-charged-to-nobody.md) | fixed | the review of 0.3.0 |
 | [A reply that was rightly gone got the wrong answer](wrong-answer-to-a-resume-that-cannot-go-on.md) | fixed | `chaos`, seeds 2000344 at 5d965e2 and 3000253 at f9d096f |
+| [Misplaced files shortened replies, and outlasted erasures](misplaced-files.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
