@@ -19,12 +19,14 @@ def remove_cell(cluster: Cluster, cell: int) -> Repair:
 def retire(cluster: Trial, machine: Machine, custody: Custody) -> Repair:
     """`drain --erase`, which deletes the server's sessions as soon as it says that it is drained.
 
-    The server must itself keep a copy that the record counts on. One that only the storm has made the last is spared.
+    The server must itself keep a copy that the record counts on, if its fleet file has the cell. Any other is spared if
+    the storm has made it the last.
     """
     process, node, going = machine.process, machine.node, [True]
 
     def spared() -> bool:
-        return not all(cluster.watch.counts_on(cell, machine.name) for cell in custody.needed(machine, {}))
+        kept = {cell for cell in node.cells if cluster.watch.counts_on(cell, machine.name)}
+        return not custody.needed(machine, {}) <= kept
 
     def discard() -> None:
         if going and node.resources.draining and node.drained() and not spared():
