@@ -30,6 +30,8 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 
 | Seeds | Cause |
 | --- | --- |
+| 20000477 at d8f4d26 | [The record did not know the highest term in use](../lines-and-ranks.md#what-was-guessed-wrong), so a stale text won. |
+| 20000558 at c2a0880 | The storm rolled back two disks, took the cell out of the fleet file, and ran `drain --erase` on the third. That deletes a removed cell's copy by design, so the storm now spares it if it is the last. |
 | 5000542, 5001009, 5001436, 5001927 | [A home that had become quick was not measured again](home-too-slow-for-the-move.md). |
 | 5000951 | [No standby could serve, and the reserve was not listed](no-standby-can-serve.md). |
 | 5001622 | [A slow primary handed over at the worst moment](move-at-the-end-of-a-long-batch.md). |

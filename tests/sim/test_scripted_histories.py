@@ -161,6 +161,29 @@ def test_a_stale_copy_from_an_epoch_that_was_forgotten_loses_to_what_was_shown_s
     history.assert_kept()
 
 
+def test_a_recovery_from_blank_disks_outranks_a_forgotten_term_that_the_cell_has_since_taken_up():
+    history = History(servers=3)
+    sim, records = history.sim, dict(history.sim.store.values)
+    for machine in sim.machines.values():
+        machine.date_error_s = BIRTH_DATE_S
+    history.recover()
+    history.ask(1)
+    history.stop(*sim.machines)
+    sim.store.restore(records)
+    for machine in sim.machines.values():
+        machine.date_error_s = 0
+    history.recover(without="s2", folders={"s0": {}, "s1": {}})
+    history.start("s2")
+    sim.run_for(3)
+    history.ask(3)
+    stale = history.text
+    history.recover(without="s2", folders={"s0": {}, "s1": {}})  # this time the store forgets nothing
+    history.ask_again(2)
+    assert stale[: len(history.text)] != history.text
+    history.recover()
+    history.assert_kept()
+
+
 def test_a_second_erasure_takes_what_was_asked_after_an_unfinished_first():
     history = History()
     history.ask(0.5)

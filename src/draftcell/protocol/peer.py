@@ -38,6 +38,7 @@ class Record(Struct, frozen=True, gc=False):
     skips: bool = False  # acks may skip one standby, so whoever takes over must first merge another server's copy
     reserve: Member | None = None  # awaited while a standby is skipped
     dated: Dated = 0  # the date of the last founding or recovery, in microseconds, or more if a known term was higher
+    ranked: Term = 0  # a term past its own that a primary has ranked sessions in, which only wrong dates bring about
 
     @property
     def term(self) -> int:

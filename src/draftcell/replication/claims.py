@@ -64,7 +64,7 @@ class Poll:
     def dated(self) -> int:
         """For a founding or a recovery: above every term that anyone remembers, and no earlier than the date."""
         records = filter(None, (self.stored, *(witness.known for witness in self.answers.values())))
-        return max(0, int(self.date_s * 1e6), *(record.term for record in records))
+        return max(0, int(self.date_s * 1e6), *(max(record.term, record.ranked) for record in records))
 
     @property
     def former(self) -> tuple[str, ...]:

@@ -341,6 +341,8 @@ class Primary:
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
         wanted = wanted and replace(wanted, unmerged=self.doubt.missing)
+        if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
+            wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
         membership.steer(now, wanted if may_swap else None, again=doubted)
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]
         skipped = late if membership.trouble and self.held_s(now) < HEARTBEAT_S else self._skipped if late else []
