@@ -15,7 +15,7 @@ class Absences(Moments):
         more += [self.fail_over_in_doubt] if len(self.everyone) > 3 else []
         more += [self.doubt_outlasts_retention] if self.fleet.layout.expires else []
         if len(self.everyone) > 4 and len(self.fleet.layout.phones) == 1:
-            more += [self.lose_every_other_copy, self.lose_primary_behind_new_standby]
+            more += [self.lose_every_other_copy, self.pause_every_other_copy, self.lose_primary_behind_new_standby]
         return super().deck() | {fault.__name__: fault for fault in more}
 
     def cells_of(self, *numbers):
@@ -120,13 +120,16 @@ class Absences(Moments):
             self.fleet.servers[good].start()
         await self.past_any_excuse()
 
-    async def lose_every_other_copy(self):
+    async def pause_every_other_copy(self):
+        await self.lose_every_other_copy(self.pause)
+
+    async def lose_every_other_copy(self, loss=None):
         """The standbys and the reserve die, and the servers that are left have never held the cell."""
         holders = [number for number in self.everyone if number != self.primary][:3]
         for number in set(self.everyone) - {self.primary, *holders}:
             await self.crash(number, "wipe", partial(self.wait, 1, 2))
             await self.wait(4, 5)
-        await asyncio.gather(*(self.crash(number, outage=partial(self.wait, 7, 7)) for number in holders))
+        await asyncio.gather(*((loss or self.crash)(number, outage=partial(self.wait, 7, 7)) for number in holders))
         await self.past_any_excuse()
 
     async def lose_primary_behind_new_standby(self):

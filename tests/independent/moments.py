@@ -158,9 +158,11 @@ class Moments(Pool):
 
     async def train_to_paused_pair(self):
         outage = partial(self.wait, 6, 6)
-        async with self.during(asyncio.wait([asyncio.create_task(self.pause(n, outage)) for n in self.first_two()])):
-            await self.wait(0, 2)
-            self.radio.train(self.other_cell(), self.cell, 40)
+        with self.two_down():
+            pauses = [asyncio.create_task(self.pause(number, outage)) for number in self.first_two()]
+            async with self.during(asyncio.wait(pauses)):
+                await self.wait(0, 2)
+                self.radio.train(self.other_cell(), self.cell, 40)
 
     def first_two(self):
         home = self.fleet.home(self.cell)
