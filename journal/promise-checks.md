@@ -102,11 +102,12 @@ The 28 runs that ended with a count had 1.65 million tokens, 3,320 moves and 221
 - **An erasure's key that is deleted from etcd by hand is not put back** while the key of the sums is left, since servers compare only those. Restoring every disk then undid the erasure, as the manual says of one that nothing remembers.
   The storm now deletes only the sums, or all of the keys.
 - Three new sessions were erased when the only disk that knew of their rider's erasure returned. The manual says so, and the checker now allows it.
-- At 6471bc3 a hub replaced its workers one at a time. One that hung as it started kept another away for the 20 s that were watched.
+- At 6471bc3 a hub replaced its workers one at a time. One that hung as it started kept another away for the 20 s that were watched. At 6de633f it was back after 1 s.
 - About 600 odd tokens signed by an identity provider raised nothing unexpected, and none passed for an operator's or a server's. On a real hub, wrong kinds of token and odd download paths were refused. An odd name under `[publish]` got a useless error (ff27c01).
 
 With doubt planted out, so that every session counted as cleared, one run reported 18 faults. An earlier one reported none, as its seed restored no disk.
 Seven runs were spoiled or stopped by the tester's own mistakes: a deleted `lineage.json`, which a wavering engine rightly cannot replace, a port that another program took, a crash of the checker, and four that needed a larger archive or a cell at home.
+Two more runs at 6de633f, with 17 mixed rounds and 54,270 tokens, found nothing.
 
 Not tried: unsynced writes, wrong dates, partitions, an upgrade from 860d88a, a cell removed for longer than the retention, and the JavaScript client. Workers and upgrades ran the stand-in, which does not waver.
 
