@@ -46,7 +46,7 @@ and longest wait. `cohorts` lost 0.7% on `rush-hour`.
 
 So a ratio to `naive` on such a scenario is about 6% higher than it was, and that is no gain of `flow`.
 
-## From 6b1ba53
+## From 6b1ba53 to c981712
 
 Deleted tests were listed by name, and matched with what covers their fault now. Changes to the checkers, and to the tests of expiry, erasure, damage, doubt, the pool and engines, were read line by line.
 Renames, and the ports of the other tests of the data folder, were only sampled.
@@ -74,6 +74,8 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | 614ea10 | After a stalling primary, a successor with a slow store has 0.4 s for its first acks, where it had 0.3. | The old test counted the old primary's acks. With a quick store the limit falls to 0.21 s. A successor that waits for the old primary was planted, and fails all four cases. |
 | c2a0880 | A test of moves excuses one session to the watch once, and one of removed cells waits for the doubt to end. | The watch cannot know that the rider never took the longer text. It follows the session again from its next ack, and neither test's own checks change. |
 | fb63257, d67c994 | The independent check lets phones that cannot vouch wait for an absent server. | Phones that vouch earn no time, and silence is still required with two away. Planted records show most of the new rules failing. |
+| 7188bf6 | A storm no longer runs `drain --erase` on the last copy of a cell that is out of the fleet file. | The command has deleted such a copy since 05de740, and says that it deletes every session. The product was not changed, so an operator can still lose that text if the other disks were rolled back. |
+| 54e8cc4 | In a fleet of three, a train into a cell with two paused servers has its 5 s from their return. | A cell needs two running servers. Larger fleets keep the old limit. |
 | a82b749 | 25 tests of odd engines went, and a first hash no longer waits for a dead server. | Nearly all needed two releases at once. Saved text is still guarded, with any of the servers odd or wiped. |
 
 ### As strict
@@ -87,6 +89,8 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | c2a0880 | The loss of every standby has 12 running replies, and not 4. | The product passes with 4 too, but one planted bug then gets through. |
 | ac275f5 | The independent check lost its rolling upgrade. | Its excuse for unpadded acks went too. |
 | 65c4d05, 5e6d9a7, 0d70f2f | Tables for the wait's budget, the floor and the shared cache | The first keeps its figures, and the others follow new rules. |
+
+d205c5a changed the bench: on 32 cores, its phones now run in 16 processes at most, and not 32. That gives the servers more time, so a comparison with 0.4.0 must use the same number for both.
 
 ### Faults that were first shown on SQLite's files
 
