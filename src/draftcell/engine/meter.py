@@ -7,12 +7,14 @@ from collections.abc import Mapping, Sequence
 from math import inf
 
 from draftcell.control.base import Outcome
+from draftcell.engine.asks import Asks
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Finish
 from draftcell.replication.timing import ANSWER_S
 
 WAITS_S = (0.05, 0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0)
+FIRST_TOKENS_S = (*WAITS_S, 20.0, 40.0, 80.0, 160.0)
 REPLIES_S = (0.5, 1.0, 2.5, 5.0, 10.0, 20.0, 40.0, 60.0, 120.0, 240.0, 480.0)
 STEPS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)
 TOKENS = (1, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192)
@@ -65,7 +67,8 @@ class CellMeter:
         self.refusals = Counter({"full": 0, "other": 0})
         self.finishes = Counter({"stop": 0, "length": 0})
         self.waits = Histogram(WAITS_S)
-        self.first_tokens = Histogram(WAITS_S)
+        self.first_tokens = Histogram(FIRST_TOKENS_S)
+        self.asks = Asks()
         self.replies = Histogram(REPLIES_S)
         self.reply_tokens = Histogram(TOKENS)
         self.saves = Histogram(STEPS_S)
@@ -125,7 +128,7 @@ class CellMeter:
                 noted_s[seat] = wait_s
                 self.worst_s[phones[seat]] = max(wait_s, self.worst_s.get(phones[seat], 0.0))
             if since == asked_at[seat]:
-                firsts.append(wait_s)
+                firsts.append(max(wait_s, self.asks.answered(phones[seat], now)))
             length[seat] += (checked - length[seat]) * LENGTH_FADE
             tokens += gained
             if checked:
@@ -149,6 +152,7 @@ class CellMeter:
 
     def deposed(self) -> None:
         self._doubtful.clear()
+        self.asks = Asks()
         self.forget_worst()
 
     def forget_worst(self) -> None:

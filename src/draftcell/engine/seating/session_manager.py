@@ -93,9 +93,12 @@ class SessionManager:
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
             self._contests.asked(connection)
+            if isinstance(message, Ask) or not message.position:
+                self._scheduler.meter.asks.heard(connection.phone, connection, message.ticket, now)
             self._request(connection, message, now)
         elif isinstance(message, Leave):
             self._withdraw(connection)
+            self._scheduler.meter.asks.left(connection.phone, connection)
             if seat is not None:
                 self._leave(seat, now)
 
@@ -110,6 +113,7 @@ class SessionManager:
     def departed(self, connection: PhoneConnection, now: float) -> None:
         self._withdraw(connection)
         self._contests.forget(connection)
+        self._scheduler.meter.asks.left(connection.phone, connection)
         seat = self._seats.by_phone.get(connection.phone)
         if seat is not None and seat.connection is connection:
             seat.lost_at = now
@@ -376,6 +380,7 @@ class SessionManager:
         self._doubt.hold(connection.phone, resume, now)
         retry_s, reason = doubted(connection.phone, now)
         connection.account.refused(retry_s, now)
+        self._scheduler.meter.asks.queued(connection.phone, now + retry_s)
         self._scheduler.outbox.post(connection, Refuse(resume.ticket, int(retry_s * 1000), reason))
 
     def _at_hand(self, session: Session) -> bool:
@@ -450,6 +455,10 @@ class SessionManager:
         connection.account.seated(session, resume.position, new, now)
         seats.end_request(seat)  # which another link may have announced
         self._scheduler.meter.phones[seat.number] = seat.phone
+        if session.tokens or session.finish:
+            self._scheduler.meter.asks.answered(seat.phone, now)
+        else:
+            self._scheduler.meter.asks.queued(seat.phone)
         session.rank = self._scheduler.primary.next_rank(session.rank)
         self._doubt.clear(session)
         seat.attach(connection, session, resume, seats.served_s + SEAT_KEPT_S)
@@ -464,6 +473,10 @@ class SessionManager:
     def _refuse(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> None:
         connection.account.refused(refusal[0], now)
         self._scheduler.meter.refused(refusal[1])
+        if refusal[1] == TOO_OFTEN:  # that wait is of the phone's own making, and must raise no alert
+            self._scheduler.meter.asks.left(connection.phone, connection)
+        else:
+            self._scheduler.meter.asks.queued(connection.phone, now + refusal[0])
         self._send(connection, Refuse(ticket, int(refusal[0] * 1000), refusal[1]))
 
     def _withdraw(self, connection: PhoneConnection) -> None:
@@ -478,6 +491,8 @@ class SessionManager:
     def _vacate(self, seat: Seat, now: float) -> None:
         if seat.running:
             self._scheduler.meter.stopped(seat.number, now)
+        if seat.session is not None:
+            self._scheduler.meter.asks.queued(seat.phone, now)
         self._scheduler.stop(seat, now)
         self.starts.cancel(seat)
 

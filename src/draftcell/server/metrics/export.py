@@ -57,7 +57,9 @@ HELP = {
     "spec_decode_num_drafts_total": "Drafts checked.",
     "spec_decode_num_draft_tokens_total": "Drafted tokens checked.",
     "spec_decode_num_accepted_tokens_total": "Drafted tokens kept.",
-    "time_to_first_token_seconds": "From admission to the first ack.",
+    "time_to_first_token_seconds": "From the ask to the first token, with any refusals and prefill between.",
+    "unanswered_requests": "Riders who wait for a first token, with a seat or refused.",
+    "longest_unanswered_seconds": "The longest that one of them has waited since it asked.",
     "inter_token_latency_seconds": "From one of a session's acks, or its admission, to the next.",
     "e2e_request_latency_seconds": "From admission to the last token, for replies that were not resumed.",
     "request_generation_tokens": "The length of finished replies.",
@@ -166,6 +168,9 @@ def _leading(cell: Cell, labels: Labels) -> Iterator[Reading]:
         return
     seats, shares = service.scheduler.seats.by_number.values(), service.shares.shares.values()
     unstarted = [s for s in seats if not s.running and s.connection and s.session and not s.session.finish]
+    unanswered_s = cell.meter.asks.waits_s(cell.context.clock.time()).values()
+    yield "unanswered_requests", labels, len(unanswered_s)
+    yield "longest_unanswered_seconds", labels, max(unanswered_s, default=0.0)
     yield "seats", labels, len(seats)
     yield "doubt_left_seconds", labels, service.primary.doubt.left_s
     yield "floor_tokens_per_second", labels, service.scheduler.controller.floor.tokens_s

@@ -85,6 +85,8 @@ class View(Struct):
     events: list[Event]
     cache: CacheUse | None = None  # if the verifier has one
     fleet: str = ""  # epochs and history mean nothing from one fleet to another
+    unanswered: int = 0  # riders who wait for a first token
+    unanswered_s: float = 0.0  # the longest of those waits, from the ask
 
 
 class Second(NamedTuple):
@@ -182,6 +184,8 @@ class Live(logging.Handler):
             view.samples = [second.sample for second in seconds if second.sample]
             recent = [second for second in seconds if second.at > view.now - WORST_S]
             view.phones = _phones(cell, [*recent, Second(view.now, _waits_s(cell), None)] if leading else recent)
+            unanswered_s = cell.meter.asks.waits_s(cell.context.clock.time()).values()
+            view.unanswered, view.unanswered_s = len(unanswered_s), max(unanswered_s, default=0.0)
             if (takeover := self._takeovers.get(view.cell)) and takeover not in view.events:
                 view.events.insert(0, takeover)
             if (prefill := node.resources.prefill).needed:
