@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are not wholly fixed come first, and are among
-[the known issues](../../README.md#known-issues). The reviews and the testers named here were models that had not written the code.
+[the known issues](../../docs/known-issues.md). The reviews and the testers named here were models that had not written the code.
 
 [What the fixes to waits cost](costs-of-fixing-waits.md), and [the checks of the promises](../promise-checks.md), have pages of their own.
 
