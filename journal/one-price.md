@@ -57,7 +57,7 @@ The slow station's six riders got 46 tokens/s each, in one real run.
 The worst of the 120 lost 12% (seed 7300044), and the worst of the 90 lost 6%. In seed 7300113 an heir's own cell got no token in the run, [as is known](bugs/full-cell-shuts-its-heir.md) with slow batches.
 6b1ba53 passed that one and resumed late in 7300094. In two uneven fleets a slow station with five seats let no new request in for 15 s, both before and after. After the second fix below, 150 fresh uneven fleets from seed 7400000 kept every promise.
 
-`network` gains nothing, since every verifier was already full. A few sessions of each busier station scatter over many helpers, so a loan holds 1.3 turns.
+`network` gains nothing, since every verifier was already full. A few sessions of each busier station scatter over many helpers, so a loan holds 1.3 turns. A margin of 16% of the turn, never committed, changed neither figure.
 
 ## What went wrong
 
@@ -77,7 +77,9 @@ In the simulator, with 500 phones and a cost for each function call:
 | 30 µs | 500, late | Not run | 183 after 12 s, in time |
 | 35 µs | 500, late | 79, late, and two needless failovers | 80, in time |
 
-Refusing alone made it worse, since a refusal took about 100 calls and half of the process's time. The rule errs towards refusing: a process that gave fewer spare turns could seat more.
+Refusing alone made it worse, since a refusal took about 100 calls and half of the process's time. There the rule errs towards refusing.
+
+**On real processes it was not enough.** A hub that was held to one worker [still had waits of up to 6 s](bugs/one-process-admits-too-many.md). I had trusted the simulator.
 
 The passes of `engine/recovery/guard.py` still stand. They take their limits from this forecast, but keep their own margins, and the pool's code is no shorter.
 
