@@ -96,14 +96,17 @@ class Line:
         left_s = cells[0][1] if len(cells) == 1 else np.hstack([np.zeros((3, 0)), *(left_s for _, left_s in cells)])
         self._wanted_s, self._paced_s, self._promised_s = left_s - delay_s
 
-    def due(self, slots: int, checks_s: float, chunk_s: float, backlog_s: float) -> list[Ints]:
-        """Each cell's seats. If there are too few slots for all that want them, the promise comes before the pace."""
+    def due(self, slots: int, checks_s: float, chunk_s: float, backlog_s: float, urgent: bool = False) -> list[Ints]:
+        """Each cell's seats. If there are too few slots for all that want them, the promise comes before the pace.
+
+        A turn that sits this batch out also waits for its prefill. Only `urgent` prefill may spend its reserve.
+        """
         if not (count := due(np.sort(self._wanted_s), slots, checks_s, chunk_s, backlog_s)):
             return [seats[:0] for seats in self._seats]
         places = self._wanted_s.argsort()[:count]
         if count == slots:
-            order = self._promised_s.argsort()
-            must = order[: due(self._promised_s[order], slots, checks_s, chunk_s, min(backlog_s, chunk_s))]
+            order, prefill_s = self._promised_s.argsort(), 0.0 if urgent else min(backlog_s, chunk_s)
+            must = order[: due(self._promised_s[order], slots, checks_s, chunk_s, prefill_s)]
             places = np.concatenate([must, np.setdiff1d(places, must, assume_unique=True)])[:slots]
         cells = np.repeat(np.arange(len(self._seats)), list(map(len, self._seats)))[places]
         return [np.concatenate(self._seats)[places[cells == cell]] for cell in range(len(self._seats))]

@@ -96,7 +96,8 @@ class BatchPlanner:
                 return jobs, [], [NOBODY] * len(cells)
             slots = 0
         backlog_s += top_ups * cost.prefill_token_s
-        due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s)[: len(cells)]
+        urgent = bool(prefill.queue.waiting[Rank.URGENT])
+        due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s, urgent)[: len(cells)]
         owed = sum(map(len, due))
         bare = recovering or any(cell.deadlines.tight for cell in cells)
         guests = self._guests(cells, space.slots - slots, owed, bare, space)
