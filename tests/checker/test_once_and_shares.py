@@ -66,6 +66,9 @@ def outage(kind, *shares):
         (outage("drop_phones", (15, 0), (16, 0.5)), {"fair"}),  # taken after the resume
         (outage("restart_shaper", (14, 0.5)), set()),
         (outage("restart_shaper", (16, 0.5)), {"fair"}),
+        (outage("restart_shaper", (12.5, 0.5), (13, 0), (14, 0.5)), set()),
+        (outage("restart_shaper", (12.5, 0.5), (13, 0), (15, 0.5)), {"fair"}),
+        (outage("restart_shaper", (12.5, 0.5), (15, 0), (16, 0.5)), {"fair"}),
         (outage("restart_shaper"), {"fair"}),
         (outage("restart_shaper", (2, 0), (14, 0.5)), {"fair"}),  # the restart does not undo an earlier shortage
     ],

@@ -62,6 +62,8 @@ class ShareTables:
             if self._short_since_s.get(phone, inf) < down_s + SEAT_AT_RISK_S:
                 self._end_shortage(phone, down_s if restarted else t)
             self._await(phone, cell, t + RESUME_WITHIN_S)
+            if t - down_s > SEAT_AT_RISK_S:  # its seat may lapse just after a new shaper has been told of it
+                self._owed_from_s[phone] = t + RESUME_WITHIN_S
 
     def admit(self, phone: int, cell: int, t: float, moved: bool = False) -> None:
         name = str(phone)
