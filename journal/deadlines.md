@@ -94,3 +94,9 @@ The simulator gave 0.94 s for the longest wait, and real processes 1.16 to 1.38 
   useful order. A slot costs as much as four prefilled tokens, so the queue could never be the cheaper way.
 
 The first change also shortened the slowest resume after a pause, from 1.22 s to between 1.02 and 1.17 s. Half a second of that is the silence and the election, and the rest is one round.
+
+## The planner's limits in 0.5.0
+
+A batch cannot be cut short, so before each one, or every 20 ms, the server asks which sessions are due, across all of its cells, and how long the batch may take. Due turns go
+earliest first. Spare time goes to prefill, in chunks of 0.12 to 0.4 s, and then to the policy's drafts, which are cut short while over a batch of sessions are late. If turns would wait over 1.65 s, prefill that no admitted phone waits for gives up its slot. A long prompt is admitted once it is cached, so it is
+slower to start but is never refused for the verifier's speed.

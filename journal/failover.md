@@ -57,3 +57,21 @@ worst seen was 4.85 s, with TLS. We narrowed the promise there to 5 s, because n
 6. A restarted standby or reserve counts again while the store is down, as a *stand-in* for the listed process, once every other server of the record has
    confirmed a later write, or after a census.
 7. A missing record is written again only by a primary whose standbys all confirm it, or at an operator's command.
+
+## The record's rules in 0.5.0
+
+1. Nothing reaches a phone until the primary and every listed standby have synced it. A standby that is 0.3 s late may be skipped, if any other standby and the reserve have the write. An only standby may be skipped only for a reserve.
+2. Only a standby that has everything is listed, unless acks have stopped for want of one. A new standby then gets each session whole before its next ack, and is of no use to a takeover until it has the rest. One counts as late only if another is ahead of it, so a primary that is cut off removes nobody.
+3. Only a listed standby takes over, once another server confirms the loss or the primary asks it to. It reads its claim back, and merges one more process of the record, before it acknowledges anything.
+4. **A restarted disk vouches for nothing,** since no server can tell an old disk from a current one. Where rule 3 cannot be met, the new primary takes a **census** (`replication/census.py`).
+   It merges every candidate and every server that the record names, and then hears from each of those processes once more. For `retention_s` after an edit of the fleet file, it also needs the cell's former candidates (`cell/former.py`).
+   Founding a cell needs all of those too, and asks the rest of the fleet whether it holds the cell (`replication/enquiry.py`).
+   Either may leave out one silent server, which can confirm no write alone. The record then names it, and the cell is [in doubt](../docs/architecture.md#doubt).
+5. **A store that may have been restored chooses nothing** (`replication/stored_record.py`). After a *break*, a process is unsure until it sees the record change. An unsure standby may claim only by
+   census. An unsure primary changes the record only once its standbys have confirmed a later write, or after a census, and that change makes them sure again.
+6. No server drops a copy that the record counts on, and a rider's move takes text only from the old cell's serving primary.
+
+A primary with no doubt therefore has every token that is left, so its `unknown_session` is final.
+
+A restore can take 0.2 s and keep etcd's cluster id, but it ends every connection. So each server holds one open to each member, and a break is that none of those answers. An election in
+etcd, or a restart of one member of three, is no break. A write by hand is one, since the record counts its own puts. With SQLite, any change to the file that no server made is a break.

@@ -58,3 +58,16 @@ The standby's merge has a short path for a piece that follows on, which pays for
 ## How it was checked
 
 `tests/sim/test_scripted_histories.py` runs the model's histories on the real code. Eighteen rules were broken one at a time, and tests caught sixteen. Each of the other two has a second guard: the order of a catch-up's pages, and the test for an erasure as a move arrives.
+
+## The rules of expiry
+
+**Expiry** (`sessions/lines.py`). Old disks cannot know how much time has passed, so the seconds of two histories are never compared.
+
+1. Each founding or recovery begins a **line**, with a random id and a clock at 0. Takeovers continue it. A session is **stamped** with the line and second in which it was last served.
+2. For each second of confirmed service, the primary adds 1 to every line's clock. Each line's **mark** follows `retention_s` behind, and expires the sessions before it. Copies merge clocks and marks by taking the larger.
+3. A line that is `retention_s` old closes every other line that it knows or meets, once a later write is confirmed. A primary that finds its own line closed restamps its sessions on a new one.
+4. Of two stamps in one line, the later wins. Otherwise that of the present line does, or else the session is stamped now. A rider's move also stamps it now.
+
+## Removed cells
+
+A copy that is dropped with a removed cell leaves a note of the last write that it had (`cell/removals.py`). If a census finds no copy that got as far, the sessions that are left may be short, so they expire. They also expire if all but one of the record's servers have a note, and a primary that meets a note of its own epoch stands down.

@@ -362,3 +362,46 @@ first fault, and CPU is the primary's main process's, in microseconds a token. T
 | `helper-lost` | 2,662, 2,704, 2,665 | 2,602, 2,571, 2,685 | **2.16**, 1.93, **2.09** | 1.72, 1.54, **2.16** | 48, 43, 44 | 59, 60, 59 |
 
 `assistant` resumed in 0.67 to 0.82 s after its crash at b130ed3, and in 0.73 to 0.83 s at 5bca012. After its second fault it took 1.05 to 1.15 s, and 1.08 to 1.20 s.
+
+## The figures that 0.4.0 published for real processes
+
+These are medians of three seeds of `draftcell bench SCENARIO`, several at a time on four to ten cores each of a 32-core AMD EPYC virtual machine. Rates are in tokens a second.
+The rows marked * are medians of three runs of one seed on this release, and every other figure on this page was measured on 0.3.0. Run beside that release, `rush-hour` and `assistant` did not move, `fast-verifier` lost 3%, and `helper-lost` 8 to 10%.
+On 16 cores each, `assistant-fleet` lost 12% and `network`'s packed cell a third, and [both releases were late there](bugs/large-fleets-on-few-cores.md).
+
+| Scenario | Goodput | Median rider; slowest 5% | Longest wait outside failovers |
+| --- | --- | --- | --- |
+| `rush-hour`* | 6,250 | not recorded; 4.8 | 0.84 s |
+| `ranked` | 7,794 | 12.1; 4.6 | 0.84 s |
+| `token-cost` | 4,044 | 2.7; 2.2 | 0.84 s |
+| `assistant`* | 3,689 | not recorded; 2.1 | 0.98 s |
+| `heavy-drafts` | 2,666 | 3.6; 3.5 | 1.31 s |
+| `fast-verifier`* | 20,897 | not recorded; 11.0 | 0.85 s |
+
+After one server's fault, the slowest phone resumed in 1.0 s in `faults`, and 1.1 s in `assistant`. `helper-lost`\* kept every promise in three runs, with waits of up to 1.97 s.
+On fewer cores, and before a last fix to the primary's CPU, `faults` once took 7.1 s to resume after a power cut.
+`token-cost`, `heavy-drafts` and `network` also ran before that fix. [The journal](measurements.md) has every run.
+
+The fleets' figures are medians of three seeds too, with goodput from before any fault. `assistant-fleet` ran once, on an earlier commit.
+
+| Scenario | Tokens/s | Of the ceiling | Slowest resume |
+| --- | --- | --- | --- |
+| `match-day`: 900 phones, and three neighbours lending | 13,628 | 1.74 | |
+| `ranked-match-day`: the same, with ranked guesses | 14,710 | 1.88 | |
+| `assistant-fleet`: eight stations, with caches and no spare server | 27,574 | 0.87 | 2.2 s after a crash; 2.6 s after a pause |
+| `network`: 24 small stations, with caches | 22,383 | 0.92 | 1.8 s for one server; 2.7 s for two neighbours |
+
+In `draftcell scale 40 400`, which is simulated with two phones a cell, each server sent 295 messages a second and had at most 65 links to others, at both sizes. Losing a tenth of the servers cost 0.27 and 0.32 s.
+
+## The figures that 0.4.0 published for forty servers
+
+**This release has not been run on 40 separate machines.** Release 0.2.0 kept every promise there in `fleet-faults`, with 116,000 tokens/s and a slowest resume of 4.3 s.
+These figures are from the simulator, with all 23,750 phones and one short run for each fault. Every promise held. Its real resumes were up to 1.1 s slower than its simulated ones.
+
+| Simulated | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| Tokens/s before any fault | 135,000 | 147,100 |
+| Slowest resume: one server; two neighbours; four servers | 1.7; 3.9; 2.8 s | 1.1; 3.2; 1.9 s |
+| Five restart at once: goodput in the worst 5 s | 48% | 87% |
+
+The 3.2 s is for riders who moved just then; the others took 1.6 s. [The journal](forty-servers.md) has every attempt.

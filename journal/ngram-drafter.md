@@ -77,3 +77,15 @@ These are tokens/s for each of four such phones in the 20 s after the fault, bes
 
 The rule is in the server since a phone cannot tell a hung step from a slow one any sooner, and since it then serves every client. `ranked` gave 7,915 against 7,917 before, and `rush-hour` 6,328 with and without.
 What remains is the time that the cell takes to notice, which cost up to 14% over those 20 s with a drafter of 25 steps a second. And a drafter that turns always empty is only slowly written off, as the last row's first figure shows.
+
+## With a real model, on a loaded machine
+
+`benchmarks/model_goodput.py --drafts ngrams --table FILE` ran [a real model](../docs/performance.md#a-real-model) over loopback, on four threads, in alternating runs of 12 s. Other work kept the machine's load between 23 and 65 on 32 cores,
+so only the first row's differences exceed the noise. The phones ran at most 10 ms late at p99.
+
+| Riders | Server's guesses | No drafts | N-grams | 135M |
+| --- | --- | --- | --- | --- |
+| 1 | No | 13 (13–14) | 37 (31–38) | 21 (20–22) |
+| 1 | Yes | 50 (39–71) | 42 (31–65) | 61 (41–64) |
+| 12 | No | 103 (80–106) | 94 (92–98) | 108 (89–111) |
+| 12 | Yes | 172 (163–240) | 242 (142–252) | 266 (186–288) |

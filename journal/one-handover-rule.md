@@ -115,3 +115,16 @@ its upload may take? That took it from 147 lines to 86, with the same tests.
 - The pings in `reach.py` stay. The rule sees only a server's own waits, which look fine when its acks go nowhere. The pings now only supply evidence to it, and share its cooldown.
 - Lag does not say whose link is bad. With 10% loss on every link, cells still move.
 - A process that is starved but keeps its deadlines keeps its cell, however few tokens it makes.
+
+## The conditions in full
+
+A crowd or a cold cache would move with the cell, so long waits alone prove nothing. The two servers are compared by their *lag*, which is the delay that a machine's
+own stalls, saves and batches add. A standby that does not act is passed over, and a move that did not help doubles the time before the next, from 5 s up to ten minutes. The cell also
+moves if most phones answer a standby's pings and not the primary's, or if one turn for each session takes over 2 s and a standby has room for them all.
+
+A drain, a return home and a move to a standby that has relayed for most phones for 2 s are *planned* handovers, and must fit in the usual 2 s. On a thin uplink, drafts stop for a second first. The primary waits until
+the phones have spare links to its successor and little prefill is left. It then gives every session a turn, and hands over when the waits are shortest. A cell that is too full first refuses new sessions,
+and so does a drain that has waited 7 s for the spare links of phones that keep arriving.
+
+The move is made only when the longest wait so far fits the budget, with the successor's running batch, its own round of turns and the prefill that is left. If that is tight, the successor keeps its batches short, and with caches the
+primary gives turns without drafts, so that the copies catch up. A phone that still has no link to the successor is *bridged*: the last primary relays for it until it has dialled.

@@ -120,3 +120,30 @@ After such a change the operator must delete the file. The first start after any
 The adapter could have hidden the limit, by dropping the oldest key and prefilling it again, as it does after a failure. The loop would then plan batches that cost far more than it
 thinks. Instead the cache's account counts keys beside tokens, and drops by the same ranks. For admission, each key counts as at least its equal part of the cache. So the
 forecast, the room that is offered to neighbours and their claims all obey it, with no new field between servers.
+
+## Failures, case by case
+
+Raise any exception to fail; `EngineError` is logged without a traceback. A batch that fails or gives an impossible answer is discarded, and runs again in halves. A server gives up on a request that
+fails three batches of its own, or ends or hangs one. If even a harmless request fails in a new process, the server stops and a standby takes over. A drafter's failure costs only that guess.
+
+An engine that ends or hangs is started again, once the workers that it started have been killed. They are also killed when the server ends, however it ends. A worker must keep either its
+process group or the variable `DRAFTCELL_ENGINE_RUN`, since those are how it is found. A batch has hung after three
+times `patience_s` plus twice the longest batch so far, or 60 s for a process's first. A restart that takes 60 s more than twice the first start stops the server.
+
+A request that ends or hangs the engine costs two restarts on each server that tries it. The first shows only that some job of the batch, or none, is to blame, so each job then runs
+alone. Other phones wait for those restarts, unless a standby takes over first. A process that something else kills or stops is weaker proof, so a request ends only if that
+happens five times in a row. Only the primary's own engine ends a request: a session that fails on a helper goes to another verifier, and after two such helpers, home.
+One that fails at home first goes on at a helper, or without lending at a standby, and ends with `bad_request` only if it fails there too. It waits for that helper, however long its restarts take.
+A server tries a request again after a minute, so its session can be resumed. If `text`, `objection` or `parts` raises, ends its process or hangs, only that request ends, with `bad_request`.
+
+## Comparing the hashes of trial replies, case by case
+
+- A server whose engine gives another hash makes no tokens, and `status` says so. It still holds its copies. If no two servers agree, none makes any.
+- A folder with no sessions is not bound by its hash. Its server takes the hash of one that holds text, and new servers that agreed on a wrong engine need only the right one and a restart.
+- Text from before 0.4.0 has no hash. So a server that holds such text, or has lost its hash, first checks saved replies against its engine. If it reproduces 192 tokens, its hash is the fleet's.
+  One check is enough if a server that has settled gives the same trial replies.
+  If one token differs, it makes none until that session has expired, and `status` says so. A session does not expire while its rider waits, so put back the engine that made it, or give the new one its own `fingerprint`.
+  Until a hash is known to go with the text, the server lends nothing, and makes no tokens while another server's trial replies differ from its own. Put the odd server right, or take it out of the fleet file.
+- Servers that hold text under different hashes refuse each other, since neither could go on with the other's replies.
+- An engine that comes back from a restart with other replies stops its server.
+- To move a whole fleet to an engine, accelerator or driver that gives other replies, give the plug-in a new `fingerprint`, since it is then another model.

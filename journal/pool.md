@@ -174,3 +174,41 @@ lender to reproduce known tokens would prove nothing for a real model. So a new 
 - An heir of full-size cells with 31 helpers (`benchmarks/heir.toml`) has not been measured on a quiet machine. On an overloaded one, where waits broke, a fifth of
   its CPU went on sending and a tenth on a write for each loan. Due turns now share a write, and only two hosts are asked for slots.
 - In the independent check one session waited 3.2 s when its helper was cut off, while that helper's own cell recovered. It was not traced.
+
+## Where a session is checked, case by case
+
+- **A primary is lost.** Every server of the pool prefills a part of the text, and goes on checking that part. Without lending, one standby prefills it all.
+- **The cell goes home.** Most sessions finish where they are.
+- **A server drains.** It finishes the replies that it can, while the others move, over 14 s at most. Text that moves to fill its successor's batches counts towards that pace.
+- **A rider moves.** The old cell's verifier goes on checking the reply. Without lending it does so only if the reply began there, and its own cell admits that many fewer.
+  A short reply comes to the new cell's verifier at once, if that has turns for it. With no caches, any reply does, and the turns that do not fit are sent away.
+- **A session is new.** It starts on the verifier with the fewest sessions for its measured speed, and at home unless another would give each turn a batch sooner. So a crowded or slow station's
+  riders spread over the pool as replies come and go. A cell still seats only as many riders as its own verifier has turns for.
+- **A helper hosts a session.** Each verifier has one price for a slot, which rises while more outbid it than its batches hold. A guest has a turn when it outbids that price, as the helper's own riders do.
+  So a quiet station's riders slow down to the rate of the whole pool.
+- **No helper may host,** since verifiers have no caches or their batches take over about 100 ms. A cell with over one and a half batches of sessions then borrows the spare slots of the two servers on either side. Guests may lengthen a
+  lender's batch by 4%, and delay it by 6%. A loan that is not answered within 0.7 s is checked again at home, so a turn is lent only if that would still be in time.
+- **The primary's engine fails or crashes on one reply.** A helper goes on with it. Without lending a standby does, since it has the text already. Until one is free, the reply waits.
+- **A helper becomes slow.** Once a batch is 0.3 s late, or most are, it counts as lost, and its sessions move. It helps again when its batches are on time.
+
+## The budget's rules in full
+
+The first two are for batches of 30 ms. They come from one forecast (`control/estimates/forecast.py`), and so are shorter for slower verifiers:
+
+    the wait so far + noticing the loss + the running batch, with its prefill
+        + 1.15 x cold tokens / the rate of prefill + its own batch + the process's delays + the save  <=  2 s, or 5 s if a primary is lost
+
+The rate allows for the turns that each heir would have to give, to its own riders and to those that it inherits. Each reply counts as at least two cold tokens, since its copy trails it.
+
+- **A new session waits** if it would take its cell's recovery past the budget, which is 2.8 s of prefill with batches of 30 ms, and 1.9 s with 300 ms.
+- **It also waits** if its turns would make its verifier too slow for a neighbour's recovery, or if that verifier is in the middle of one, or has no turn left. A neighbour's budget sets aside turns for a quarter as many sessions as
+  the verifier would inherit from it. Cells that one server leads share one budget, and the lag of one cell's copies may fill only four fifths of it.
+  After a failover, the heir's own cell admits nobody until the inherited text has been copied.
+- **A new session is refused** if the pool would lack room for the copies of its replies at their longest. Text beyond what the budget may leave cold takes its room two and a half times, so a narrow pool with slow prefill seats under half of what its caches hold.
+  That room is not kept during a drain, or for 14 s after it.
+- **A server that is short of CPU** refuses new sessions and takes no more cells, while its work waits over 50 ms for the process. It tells phones to retry after 4 to 12 s, since refusals cost CPU too.
+- **After 10 s in which the budget had no time or no turn for a session,** those that wait are refused, and so are new ones. So is any whose text has got no nearer to being cached and copied for 20 s, unless it is in a line that moves.
+- **Replies slow down** while a recovery nears its budget, to half the rate at which the heirs prefill. They have only their due turns, with no drafts, for as long as that takes, on helpers too.
+  Without lending, the same holds in the first 14 s of a drain, until the successor's copies have caught up.
+- **Copies go ahead of new prompts,** and of turns that are not due, if a recovery nears its budget, or if one helper alone holds more than its loss has time for. A prompt that has been held up for 3 s goes first in one batch of four, unless a cell is waiting to move there or batches take over about 100 ms. A drain's copies go first for its 14 s.
+- **With batches of over about 100 ms,** a lost helper cannot be made up for in 2 s. A session then moves to a helper only if its own verifier is lost, leaving or full.
