@@ -161,3 +161,66 @@ def test_a_primary_with_one_standby_that_reads_both_fleet_files_as_it_wakes_drop
     wake()
     sim.run_for(kept_s)
     assert not resumable(sim)
+
+
+def power_cut(sim):
+    """Of the servers that are running."""
+    for start in [sim.faults.kill(each) for each in sim.machines.values() if each.process.alive]:
+        start()
+    sim.run_for(1)
+    sim.run_until(sim.serving, 8, "a recovery")
+
+
+def answer_to(sim, request, vouch=False):
+    """The code of the error, or else whether it is served. Only with a vouch may it be new."""
+    probe = Probe(sim, name="since" if request != LONG else "probe")
+    if vouch:
+        probe.send(wire.Ask(1, request, vouch=probe.wait_for(wire.Status).doubt))
+    else:
+        probe.resume(request, 0)
+    sim.run_for(1)
+    probe.link.close()
+    return next((error.code for error in probe.all(wire.Error)), bool(probe.all(wire.Admit)))
+
+
+@pytest.mark.parametrize("meanwhile", ["", "a takeover", "a recovery", "a recovery with it"])
+def test_a_short_copy_expires_when_the_only_note_returns_to_a_cell_in_doubt(meanwhile):
+    sim, since = running(1, 1, servers=4, retention_s=15), replace(LONG, seed=6)
+    fleet, wake = sim.fleet, shown_without(sim, "s2")
+    sim.reload(without_the_cell(fleet))
+    sim.run_for(20)
+    start = sim.faults.kill(sim.machines["s0"])
+    for name in ("s1", "s3"):
+        sim.faults.inject("wipe", sim.machines[name])()
+    sim.reload(fleet)
+    wake()
+    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+    assert (answer_to(sim, LONG), answer_to(sim, since, vouch=True)) == (False, True)
+    if meanwhile == "a takeover":
+        restart = sim.faults.kill(sim.primary())
+        sim.run_for(1)
+        restart()
+    elif meanwhile == "a recovery":
+        power_cut(sim)
+    start()
+    if meanwhile == "a recovery with it":
+        power_cut(sim)
+    sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 4, "the doubt to end")
+    assert (answer_to(sim, LONG), answer_to(sim, since)) == ("unknown_session", True)
+
+
+def test_a_note_that_returns_to_a_cell_in_doubt_expires_nothing_that_was_served_after_it():
+    sim, wakes, _ = asleep_through_a_removal("s0", "s1", servers=7)
+    start = sim.faults.kill(sim.machines["s2"])
+    sim.faults.inject("wipe", sim.machines["s3"])()
+    line = sim.machines["s0"].node.copies[0].table.line
+    for wake in wakes:
+        wake()
+    sim.run_for(3)
+    ask_and_leave(sim, name="since")
+    assert sim.primary().node.copies[0].table.line == line
+    power_cut(sim)
+    assert sim.record(0).unmerged == ("s2",)
+    start()
+    sim.run_until(lambda: not sim.record(0).unmerged, 4, "the doubt to end")
+    assert resumable(sim, name="since")

@@ -26,6 +26,14 @@ class Member(Struct, array_like=True, frozen=True, gc=False):
     start: int
 
 
+class Found(Struct, array_like=True, frozen=True, gc=False):
+    """What a census had to go on from."""
+
+    progress: Progress  # of the furthest whole copy
+    lines: tuple[Line, ...]  # in which its sessions were last served
+    without: tuple[str, ...] = ()
+
+
 class Record(Struct, frozen=True, gc=False):
     """Who holds a cell. Each process that it lists has all that phones were shown, but for `quorum` and `skips`."""
 
@@ -39,6 +47,7 @@ class Record(Struct, frozen=True, gc=False):
     reserve: Member | None = None  # awaited while a standby is skipped
     dated: Dated = 0  # the date of the last founding or recovery, in microseconds, or more if a known term was higher
     ranked: Term = 0  # a term past its own that a primary has ranked sessions in, which only wrong dates bring about
+    found: Found | None = None  # when its doubt began, in case a missing server has the note of a `Removal`
 
     @property
     def term(self) -> int:
@@ -136,6 +145,13 @@ class Removal(Struct, array_like=True, frozen=True, gc=False):
 
     progress: Progress  # how far it had got
     lines: tuple[Line, ...]  # that it knew. It says nothing of any other.
+
+    def knew(self, found: Found) -> bool:
+        return set(found.lines).issubset(self.lines)
+
+    def passed(self, found: Found) -> bool:
+        """Whether those copies may be short."""
+        return self.knew(found) and self.progress > found.progress
 
 
 class Condition(Struct, array_like=True, frozen=True, gc=False):

@@ -231,6 +231,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)
     recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1, dated=poll.dated)
+    recovery = replace(recovery, found=record.found)
     reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
     return _claim(poll, recovery, reason, tuple(poll.silent(others)), tuple(poll.awaited))
 

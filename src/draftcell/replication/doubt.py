@@ -9,6 +9,7 @@ leaves open is each session's text. A session is therefore served only once it i
 
 Any other request is saved (`sessions.waits`) and told to wait. It leaves its session's rank and stamp as they were.
 The record names the missing server, so takeovers inherit the doubt. A full census ends it.
+The record also says what the doubt began from, since the missing server may know that those copies are short.
 """
 
 from math import inf
@@ -17,9 +18,10 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Piece, PreVote, Record, Wait, Witness
+from draftcell.protocol.peer import Found, Piece, PreVote, Record, Removal, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
+from draftcell.replication.inheritance import run_out
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions import lines, waits
 from draftcell.sessions.erasures import owner
@@ -37,13 +39,14 @@ class Doubt:
 
     def __init__(self, context: Context, primary: "Primary", record: Record) -> None:
         self.missing = record.unmerged
+        self.found = record.found
         self.returned_at: float | None = None  # since when the missing server has been answering
         self._name = 1 + lines.draw(context.me, context.cell, record.term) % (2**31 - 1)
         self._context = context
         self._primary = primary
         self._table = primary.table
         self._asked_at = self._heard_at = -inf
-        self._ending = False
+        self._ending = self._ran_out = False
         self._waiting: dict[bytes, float] = {}  # by session: when it was last told to
 
     @property
@@ -59,6 +62,23 @@ class Doubt:
     def left_s(self) -> int:
         """Of service, until phones that cannot vouch are served again."""
         return max(0, self._primary.retention_s + 1 - lines.second_of(self._table.clock)) if self.missing else 0
+
+    def counted(self, left_out: tuple[str, ...], found: Found | None) -> None:
+        """The term's first census is over. What an earlier one found still counts if it lacked the same server."""
+        earlier, served = self.found, set(map(lines.line_of, self._table.stamps()))
+        suspect = [replace(found, without=left_out)] if found and left_out else []
+        if earlier and earlier.without == left_out and served.intersection(earlier.lines):
+            suspect.append(earlier)
+        self.found = min(suspect, key=lambda each: each.progress, default=None)
+        self.missing, self._ran_out = left_out, False
+
+    def noted(self, note: Removal) -> None:
+        """A dropped copy may have had more. What has been served since is stamped in a later line, and stays."""
+        if self.found and note.passed(self.found) and not self._ran_out:
+            self._ran_out, table = True, self._table
+            self._context.log("the cell was out of the fleet file for too long, so sessions from before that expire")
+            earlier = {line: each for line, each in table.lines.items() if line in {*self.found.lines} - {table.line}}
+            self._primary.ageing.meet(run_out(earlier), {})
 
     def sure(self, phone: str, name: bytes, copy: Session | None) -> bool:
         """Whether that copy, or the lack of one, is known to be all that the phone was shown of the session.
@@ -134,7 +154,7 @@ class Doubt:
 
     def _end(self) -> None:
         self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} has answered")
-        self.missing, self._waiting = (), {}
+        self.missing, self.found, self._waiting = (), None, {}
         self.void_waits()
 
     def void_waits(self) -> None:

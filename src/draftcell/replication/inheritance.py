@@ -11,7 +11,7 @@ have such a note: an ack needs two of them, so the cell has not been served sinc
 
 from collections.abc import Callable
 
-from draftcell.protocol.peer import Holdings, Member, Record, Removal
+from draftcell.protocol.peer import Found, Holdings, Lines, Member, Record, Removal
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
 from draftcell.sessions import lines
@@ -26,6 +26,7 @@ class Inheritance:
     def __init__(self, context: Context, record: Record, begin_line: Callable[[], object]) -> None:
         self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
+        self.found: Found | None = None  # by a census, if no process vouched for it
         self.began_at = context.clock.time()
         self._context = context
         self._record = record
@@ -72,10 +73,17 @@ class Inheritance:
         """A dropped copy says nothing if sessions were served in a line that it did not know."""
         table = self._context.copy.table
         served = set(map(lines.line_of, table.stamps())) - ({table.line} if self._new_line else set())
-        notes = {name: note.progress for name, note in self._dropped.items() if served.issubset(note.lines)}
-        short = not self._vouched and any(note > self._furthest for note in notes.values())
-        last = {name for name, (epoch, _) in notes.items() if epoch == self._furthest[0]}
+        found, notes = Found(self._furthest, tuple(sorted(served))), self._dropped
+        short = not self._vouched and any(note.passed(found) for note in notes.values())
+        last = {name for name, note in notes.items() if note.knew(found) and note.progress[0] == self._furthest[0]}
         if removed := short or (bool(last) and len(set(self._record.holders) - last) < 2):
             self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
-            table.meet({line: (clock + AHEAD_S, clock + AHEAD_S) for line, (clock, _) in table.lines.items()})
+            table.meet(run_out(table.lines))
+        elif served and not self._vouched:
+            self.found = found
         return removed
+
+
+def run_out(known: Lines) -> Lines:
+    """Those lines, with marks past every session."""
+    return {line: (clock + AHEAD_S, clock + AHEAD_S) for line, (clock, _) in known.items()}

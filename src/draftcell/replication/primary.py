@@ -92,6 +92,8 @@ class Primary:
             self.table.meet_waits(waits)
         for theirs in claim.lines:  # or two stale copies could meet, and count as fresh, before a third expires both
             self.ageing.meet(theirs, {})
+        if copy.removed:
+            self.doubt.noted(copy.removed)
 
     def close(self) -> None:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
@@ -271,8 +273,10 @@ class Primary:
         note = message.removed if isinstance(message, peer.Holdings) else None
         if note is not None and note.progress[0] == self.epoch and self.table.line in note.lines:
             self._missed_removal(sender, note.progress[1])
-        else:
-            self._streams.receive(sender, message, self._context.clock.time())
+            return
+        if note is not None:  # now, since that server forgets it once it is in step
+            self.doubt.noted(note)
+        self._streams.receive(sender, message, self._context.clock.time())
 
     def _missed_removal(self, sender: Member, seq: int) -> None:
         """That server had this epoch's writes up to `seq`, and has dropped them with the cell.
@@ -308,12 +312,13 @@ class Primary:
 
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""
-        if not self._inheritance.complete and self.census.taken_at >= self._inheritance.began_at:
-            missing = self.doubt.missing = self.census.left_out
+        counted = not self._inheritance.complete and self.census.taken_at >= self._inheritance.began_at
+        complete = self._inheritance.review(self.membership.read_back, self.census.taken_at)
+        if counted:
+            self.doubt.counted(missing := self.census.left_out, self._inheritance.found)
             but = f" but {missing[0]}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
             self.doubt.void_waits()
-        complete = self._inheritance.review(self.membership.read_back, self.census.taken_at)
         if complete and self._streams.promote(self._context.clock.time()):
             self.write([])
 
@@ -340,7 +345,7 @@ class Primary:
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
-        wanted = wanted and replace(wanted, unmerged=self.doubt.missing)
+        wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
         membership.steer(now, wanted if may_swap else None, again=doubted)
