@@ -216,7 +216,9 @@ class Watch:
         if self._cluster.store.tampered and self._forgotten(cell, record):
             del self._leaders[cell, record.epoch]
         anew = record.quorum or before is None or record.primary not in (before.primary, *before.backers)
-        if anew and self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
+        taken = before is not None and record.epoch != before.epoch
+        unvouched = taken and record.skips and self._running().isdisjoint(record.backers)  # it has only disks to go by
+        if (anew or unvouched) and self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
             self.recoveries[cell].append(self._served.next_slot(cell))
         older = before is not None and before.newer_than(record) and self._cluster.store.tampered
         if before is not None and older and self._outdated(cell, record, before):
