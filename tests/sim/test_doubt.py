@@ -326,3 +326,18 @@ def test_the_only_listed_process_leaves_the_cell_to_restarted_servers_if_its_dis
     sim.faults.inject("kill", old)()
     sim.run_for(4)
     assert flowing(sim) == EVERYONE
+
+
+@pytest.mark.parametrize("listed_late", [False, True])
+def test_a_primary_that_reaches_only_a_spare_keeps_nobody_from_recovering(listed_late):
+    sim = running(servers=5)
+    if not listed_late:
+        sim.store.swap_late = lambda *swap: None
+    record, spare = sim.record(0), next(name for name in sim.machines if name not in sim.record(0).holders)
+    sim.faults.cut_from_records(sim.primary())
+    sim.faults.cut([path for each in record.backers for path in (("s0", each.name), (each.name, "s0"))])
+    starts = [sim.faults.kill(sim.machines[member.name]) for member in record.backers]
+    sim.run_until(lambda: sim.machines[spare].node.cells[0].replica.role.in_step, 3, "the spare to follow it")
+    for start in starts:
+        start()
+    sim.run_until(lambda: sim.record(0).primary.name != "s0" and sim.serving(), 4, "a recovery")

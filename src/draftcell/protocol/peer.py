@@ -192,7 +192,7 @@ class Step(Message):
 
 class Lead(Step):
     record: Record
-    deaf: bool  # the primary hears no standby, so this is no sign that the cell is served
+    deaf: bool  # the primary hears no standby that it can use, so this is no sign that the cell is served
     needed: bool  # the primary cannot go on without this server's copy
 
 

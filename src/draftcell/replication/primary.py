@@ -334,8 +334,13 @@ class Primary:
             if release is not None:
                 release()
 
+    def stuck(self, now: float) -> bool:
+        """It can neither commit nor change its standbys. It then counts as lost, so that those who can may go on."""
+        return bool(self.membership.trouble) and self.held_s(now) > GIVE_UP_S
+
     def _deaf(self, now: float) -> bool:
-        return now - self._streams.heard_at > ANSWER_S + self.round_trip_s and not self.serving(now + ANSWER_S)
+        unanswered = now - self._streams.heard_at > ANSWER_S + self.round_trip_s
+        return (self.stuck(now) or unanswered) and not self.serving(now + ANSWER_S)
 
     def _steer(self, now: float) -> None:
         membership, in_sync = self.membership, self.in_sync

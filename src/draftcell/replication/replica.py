@@ -142,7 +142,7 @@ class Replica:
 
     def _testify(self, poll: int) -> Witness:
         context = self.context
-        lost = isinstance(self.role, Standby) and self.role.lost
+        lost = self.role.lost if isinstance(self.role, Standby) else self.role.stuck(context.clock.time())
         copy = context.copy
         holdings = (copy.table.clock, copy.table.lines, context.former(), context.added_with(), copy.table.waits)
         known = newest_of(self.record, context.rival)
