@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Found, Piece, PreVote, Record, Removal, Wait, Witness
+from draftcell.protocol.peer import Found, Lines, Piece, PreVote, Record, Removal, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.inheritance import run_out
@@ -46,7 +46,7 @@ class Doubt:
         self._primary = primary
         self._table = primary.table
         self._asked_at = self._heard_at = -inf
-        self._ending = self._ran_out = False
+        self._ending = self._ran_out = self._lines_met = False
         self._waiting: dict[bytes, float] = {}  # by session: when it was last told to
 
     @property
@@ -151,6 +151,18 @@ class Doubt:
             self._heard_at, self.returned_at = now, self.returned_at or now
             if witness.known is None and name not in (*self._context.candidates, *self._context.former()):
                 self._primary.census.without |= {name}  # a founding lacked only its word that it has no copy
+
+    def closes_first(self, name: str, theirs: Lines | None) -> bool:
+        """Whether to put off giving way to a server that knows a later epoch, until its lines are closed.
+
+        The missing one may have kept a forgotten epoch. Its text has expired, which the next line could not know.
+        """
+        if name not in self.missing or self.left_s:
+            return False
+        if theirs is not None and not self._lines_met:
+            self._lines_met = True
+            self._primary.ageing.meet(dict.fromkeys(theirs, lines.UNKNOWN), {})
+        return not self._lines_met or self._primary.ageing.closing
 
     def _end(self) -> None:
         self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} has answered")

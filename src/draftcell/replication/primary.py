@@ -223,7 +223,7 @@ class Primary:
         return self.census.awaited if self._inheritance.complete and self._blocked_at(since) is not None else []
 
     def witnessed(self, sender: Member, witness: peer.Witness) -> None:
-        if not self._outdone(sender, witness.known):
+        if not self._outdone(sender, witness.known, witness.lines):
             now = self._context.clock.time()
             self.census.answered(sender, witness.poll)
             if self._inheritance.complete:
@@ -231,11 +231,13 @@ class Primary:
             self._count(now)
             self.filled()
 
-    def _outdone(self, sender: Member, known: peer.Record | None) -> bool:
+    def _outdone(self, sender: Member, known: peer.Record | None, theirs: peer.Lines | None = None) -> bool:
         if known is None or known.primary == self._context.me:
             return False
         if known.epoch < self.epoch and not known.went_on_without(self.membership.record):
             return False
+        if self.serving(self._context.clock.time()) and self.doubt.closes_first(sender.name, theirs):
+            return True
         self._context.rival = known
         self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
         return True
