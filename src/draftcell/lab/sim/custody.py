@@ -43,7 +43,7 @@ class Custody:
         self._expiry = Expiry(trial)
         self._doubts = Doubts(trial, _text_on)
         self._first_store: dict[bytes, int] = {}  # by session: the last restore of the store before it was asked for
-        trial.watch.on_wanted.append(lambda _, session: self._first_store.setdefault(session, trial.store.restored_in))
+        trial.watch.on_wanted.append(self._wanted)
         trial.watch.on_lost = lambda session, what: self.differs(session, Harm.LOST, what)
         trial.watch.on_shown.insert(0, self._shown)  # ahead of the ledger
         self._audit()
@@ -117,6 +117,11 @@ class Custody:
     def _holdings(self, machines: Iterable[Machine]) -> dict[str, set[bytes]]:
         copies = ((machine, *copy) for machine in machines for copy in machine.folder.contents.items())
         return {f"the copy of cell {cell} on {machine}": set(texts_in(held)) for machine, cell, held in copies}
+
+    def _wanted(self, cell: int, session: bytes) -> None:
+        """A store that has lost the present epoch might as well have been restored after the request."""
+        trial = self._trial
+        self._first_store.setdefault(session, -1 if trial.watch.store_behind(cell) else trial.store.restored_in)
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         cell, service = hello.cell, machine.node.cells[hello.cell].service

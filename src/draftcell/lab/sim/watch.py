@@ -106,6 +106,11 @@ class Watch:
         records = filter(None, (self._records.get(cell), self._cluster.record(cell)))
         return any(name in record.holders for record in records)
 
+    def store_behind(self, cell: int) -> bool:
+        """It was restored, and has not been told of the cell's epoch since."""
+        written, stored = self._records.get(cell), self._cluster.store.values.get(cell)
+        return written is not None and (not stored or msgspec.json.decode(stored, type=Record).epoch < written.epoch)
+
     def give_up(self) -> None:
         """A script has destroyed every copy of what was shown so far, or its operator has gone on without them."""
         self._shown.clear()
