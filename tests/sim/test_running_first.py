@@ -85,3 +85,15 @@ def test_a_history_holds_and_catches_its_mutant(mutant, monkeypatch):
     monkeypatch.setitem(BUGS, mutant, edits)
     with planted(mutant), pytest.raises((AssertionError, ViolationError)):
         history()
+
+
+@pytest.mark.parametrize("kind", ["pause", "power_loss", "partition"])
+def test_standbys_that_all_fall_silent_cost_riders_well_under_the_promised_wait(kind):
+    riders = {"count": 8, "reply_tokens": 3, "stay_s": 6}, {"count": 12, "reply_tokens": 3000}
+    sim = wavering(*riders, servers=6, station_round_trip_ms=20)
+    sim.run_for(7)
+    lost_s = sim.now_s
+    for name in "s1", "s2", "s3":
+        sim.faults.inject(kind, sim.machines[name])
+    sim.run_for(3)
+    assert 0 < longest_gap_s(sim, lost_s) < 1.3

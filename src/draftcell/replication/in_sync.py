@@ -4,6 +4,7 @@ One more server than is listed gets every write. That reserve can replace a stan
 standby, and shows which side is cut off when every listed standby falls silent.
 """
 
+from collections.abc import Iterable
 from math import inf
 
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
-from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, LATE_S, STOPPED_S
 
 CATCH_UP_TRIPS = 4
 RESERVES = 1
@@ -36,6 +37,10 @@ class InSyncSet:
         follower = self.followers.get(member.name)
         return follower if follower is not None and follower.member == member else None
 
+    def all_silent(self, followers: Iterable[Follower], now: float) -> bool:
+        trip_s = self._context.longest_round_trip_s
+        return all(now - each.heard_at > STOPPED_S + trip_s([each.name]) for each in followers)
+
     def muster(self, now: float, records: list[Record], to_merge: list[str]) -> None:
         """Follow the first candidates that answer, keep calling those before them, and keep all who are named."""
         context, before = self._context, self.followers
@@ -50,7 +55,8 @@ class InSyncSet:
         self._answering = []
         leaving: list[Follower] = []
         for name in context.candidates:
-            if name != context.me.name and len(self._answering) < context.standbys + RESERVES:
+            wanted = len(self._answering) < context.standbys + RESERVES or self.all_silent(self._answering, now)
+            if name != context.me.name and wanted:
                 follower = follow(name)
                 patience_s = ABSENT_S + context.longest_round_trip_s([name])
                 if follower.stage != Stage.CALLING or now - follower.heard_at <= patience_s:

@@ -74,9 +74,8 @@ class Streams:
     def _hurry(self, now: float) -> None:
         """A listed process that has everything is left as it is, since a takeover may need it."""
         primary, followers = self._primary, self._in_sync.followers.values()
-        if primary.held_s(now) < LATE_S or any(
-            each.stage == Stage.IN_STEP and now < each.heard_at + ABSENT_S for each in followers
-        ):
+        in_step = (each for each in followers if each.stage == Stage.IN_STEP)
+        if primary.held_s(now) < LATE_S or not self._in_sync.all_silent(in_step, now):
             return
         for follower in (each for each in followers if each.stage == Stage.CATCHING_UP and each.early_seq == inf):
             unlisted = follower.member in self._hurried or follower.member not in primary.membership.bound

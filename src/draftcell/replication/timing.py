@@ -10,6 +10,7 @@ HEARTBEAT_S = 0.1  # between a primary's writes at most, and between tries of an
 TICK_S = HEARTBEAT_S / 5  # between a server's looks at its timers
 LATE_S = 3 * HEARTBEAT_S  # after this, a server goes on without another if it safely can
 ANSWER_S = 5 * HEARTBEAT_S  # a question is answered within this, and its answer holds for as long
+STOPPED_S = 2 * LATE_S  # a primary that has heard no follower for this long calls one more
 ABSENT_S = PROMISED_WAIT_S / 2  # a server that says nothing for this long is not counted on
 FRESH_S = PROMISED_WAIT_S - ANSWER_S  # an older confirmation no longer shows who leads the cell
 LIVE_S = int(PROMISED_WAIT_S)  # of a cell's clock, within which the sessions being served were nearly all touched
