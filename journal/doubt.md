@@ -44,7 +44,22 @@ On six real processes with 40,000 sessions of 1 kB, three servers were killed to
 | 7.66; 7.10; 6.77 s | 1.50; 1.37 s |
 
 A third run of the new code never got as far as its fault: its fleet was not whole after 60 s, and its logs were not kept. That did not recur in 14 real starts or 240 simulated ones.
-One second of that wait was the time for which a primary still counted on the servers that it had lost, and among 150 phones it made waits of 2.3 s. A primary whose every link to them has closed now calls others at once, which gave 0.49 s in one run. Servers that fall silent with their links open still cost that second.
+One second of that wait was the time for which a primary still counted on the servers that it had lost, and among 150 phones it made waits of 2.3 s. A primary whose every link to them has closed now calls others at once, which gave 0.49 s in one run.
+Servers that fall silent with their links open were thought to cost one second. They cost 2.33 s in the simulator, and the independent check saw 2.5 to 2.7 s, since each kept its place until its stream was given up.
+A primary that has heard none of them for 0.6 s now calls one more server, and the simulated stop is 0.59 s. Only one is called, since a stall of all three may pass, and each catch-up copies the archive.
+
+## The note of a removed cell
+
+Only a term's first census read [the notes of dropped copies](bugs/copies-that-nobody-expired.md). If the missing server had the only one, a short copy passed for whole once the doubt ended. `tests/sim/test_removed_cells.py` showed that in four ways.
+
+The record of a doubt now says how far its census's copies had got, and in which lines their sessions were. A note that got further expires those lines alone, so all that was served since stays. These were weighed, and not built:
+
+- **Reading the notes as the doubt ends.** A server forgets its note once it is in step, which can be long before.
+- **Expiring the lines that the note knows, with no comparison.** Two servers that slept may have served on in one of them. A test holds that.
+- **Keeping the comparison in memory.** A takeover or a power cut would lose it, and every disk's own progress has moved on by then.
+
+By reasoning, three gaps are left. A short copy still passes if a saved request matches it, if two stale copies of it from different lines meet, or if the doubt's first primary dies between its census and its next swap.
+A phone that was shown more then gets an error, and one that asks from the start has the rest made again.
 
 ## How it was checked
 

@@ -1,6 +1,6 @@
 # A server that returns with a forgotten epoch brings back expired replies
 
-State: open
+State: partly fixed
 
 Found by: [the storms](../promise-checks.md#storms-on-the-rules-of-050)
 
@@ -14,8 +14,13 @@ When the server returned, 11 of those were read back, up to 73 s after they were
 The doubting primary's line was old enough to close every other. But the returning server knew epoch 3007, and the cell had leapt only to 1004. That deposed the primary, and the recovery began a line at 0, which closes nothing.
 Nothing orders the two older lines, since they had never met.
 
-## What would fix it
+## The fix
 
-A primary that is outdone only by its missing server, and can still have a write confirmed, could take the higher epoch and keep its line. That is not built. A power cut at that moment would still have the same result.
+A serving primary whose line is that old closes the lines that its missing server names, by the usual confirmed write, before it gives way. The recovery then merges those marks. Text that a waiting phone has named is kept, as always.
+Taking the higher epoch and keeping the line was not built, as it would be a fourth way to begin a term.
 
-`tests/sim/test_forgotten_epoch.py` shows it, beside the same history with no forgotten epoch, which holds.
+## What is left
+
+If the server returns during a power cut, no old line is running to meet it, and the replies come back for up to `retention_s`. By reasoning, the same holds if it was a paused primary, whose first write deposes the other.
+
+`tests/sim/test_forgotten_epoch.py` shows the fix, and the power cut.
