@@ -84,3 +84,13 @@ Both clients now close a silent relay that they are not using, and that resume t
 | A blackout of 4 s for all | 4,070 → 3,845; 6.84 → 6.18 | 759 → 727; 6.82 → 6.21 | 531 → 412; 8.34 → 7.02 |
 
 With no fault, goodput was unchanged in the first two cells, and 0.8% lower among the weak phones. The other price is up to one dial a phone in a short blackout.
+
+## The packaged clients' rules in full
+
+These rules are optional, and bring a phone back within about a second. Every server answers a **call**, which is an `Alive` with no `stamp` or `lost`, with its `Status`.
+
+1. When no link that is older than the primary's last word has spoken for 0.25 s, call on two links, spares first. Each call adds 0.25 s to that wait, which wears off in 4 s.
+2. With no answer in 0.15 s, or three quarters of your quickest handshake, dial the primary **beside** its old link, and again every 4.5 s while nobody is heard.
+   If your handshakes take over 0.8 s, or you are uploading much, make no call and dial after 1.5 s. With only one link, dial a spare as above.
+3. While nobody is heard, keep dead links open until they have been silent for 15 s, but for a relay that you are not using. Take one back if it speaks, with its last `Status`, and ask for no relay for 1.25 s.
+4. Use whichever link is heard first. Keep the fresh dial while a request is unanswered, since the old link may carry nothing up for seconds.

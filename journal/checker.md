@@ -59,3 +59,12 @@ A profile gave 28% to merging, 16% each to hashing and to caches, and a quarter 
 riders tie cells together, and every rule would need an owner and a merge. That was not built. Instead the merge sorts parts side by side, and tokens and caches are audited in
 passes of their own. On 320 MB from 60 stations (15 renumbered copies of a simulated `helper-lost`), with six cores of a busy machine, 35.9 s became 14.6 s. The merged history and
 the report, with 32,000 violations, were the same to the byte. The tests put every planted violation through both paths.
+
+## The rule for waits in 0.5.0
+
+- A wait may instead end up to 5 s after a fault of the cell's primary, unless it had passed 2 s when the fault came. That covers a wait in progress at the fault or begun within 0.25 s of it,
+  and the wait that ends with the session's first new token from a later epoch. A move is such a fault for its rider.
+- For `power_cut`, `drop_phones`, `dead_air`, `new_address`, `restart_shaper` and `lose_record`, the 5 s count from the repair, when the processes are launched again.
+  If only some servers lose power, that holds for the cells that they led or left with one candidate. Other cells have 5 s from the fault.
+- A standby's fault, `drain`, `clock_jump`, `etcd_down` and a return home earn no extra time.
+- If any fault names `servers`, a *dark* cell breaks `resume`: somebody waited there for 15 s, with its power on, while no new request got a token.

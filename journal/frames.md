@@ -110,3 +110,16 @@ Three alternating runs on 32 cores of an AMD EPYC. The host withheld CPU during 
 | A search; memory | 176 to 311 µs; 11 MB | 32 to 35 µs; 35 MB |
 | `rush-hour`, with every promise kept | 6,209; 6,266; 6,264 | 6,230; 6,272; 6,274 |
 | CPU of that whole run, phones and shaper included | 198, 167, 168 s | 202, 173, 182 s |
+
+## What a server does about each kind of damage
+
+Each session has its own checksum, so damage costs that disk only the sessions that it hit, or that share a block of text which it hit. `status` and the log report it.
+
+| What happens | What the server does |
+| --- | --- |
+| At a start, a log or a `sessions-*` file is damaged, cut short or missing | Keeps all that is sound, counts as an old disk, and catches up |
+| One is cut, overwritten or found damaged while it runs | Saves the sessions that are in memory, and restarts |
+| Files, or the folder, are deleted, moved or replaced while it runs | Writes the files that it has open again, and goes on. Files that were put in their place go to a folder named `corrupt-*`. |
+| An index is damaged or missing | Rebuilds it at the next start |
+| At a start, the disk has under 1 MiB free | Gives its copy to any recovery, and saves nothing until there is room |
+| `lineage.json` is missing, damaged or old | Writes it again. It keeps the sessions if they are of the fleet's model. |

@@ -104,3 +104,24 @@ A guess at first held up the dial to a new epoch's winner, by up to a second. I 
 
 On real processes `silent_pair` now waits 2.4 s. A phone whose handshake takes over about 0.9 s still misses the 5 s when both servers are paused, since three handshakes do not fit.
 Moving on as soon as a server has left the first flight unanswered would need no estimate, but neither a browser nor our WebSocket library reports that.
+
+## The packaged clients' rules in full
+
+With no primary:
+
+- Dial one server at a time: `servers` in order, then the app's addresses. Move on when a dial fails, or has been opening for 2.5 s (4 s with TLS). Abandon it after 10–12 s.
+  If that happens before your first primary, let each dial end before the next.
+- From a server that no `Status` has named first, as after a move, move on after 1 s, or 1.5 times your latest cell's first handshake if that is more. A new epoch's winner need not wait for such a dial.
+- If you can tell, also move on when a machine has not accepted in 0.5 s, or 1.5 s if it has just won an epoch. Double that after each miss.
+- Dial at once a server that a `Status` names first. Leave the others for 1.5 s from that link's first `Status` or the primary's loss.
+- Before redialling, wait with jitter: 0.4 s for the first server, 1.2 s for others, and 2.5 s for a silent one, unless a live link names it first.
+- A power cut may close no link. So stop waiting for a server that a newer epoch names first, and replace a dial to it that has been opening for 3.5 s (5 s with TLS).
+  When the last link falls silent, or closes in a browser, stop waiting for the others.
+- While every dial fails, try the others only straight after the first, so that it gets the uplink when the radio returns.
+
+With a primary:
+
+- On a switch, close links that are still opening. If `padding` is above 0, also close the old primary's, then or after 0.25 s of not serving, to drop queued drafts.
+- Once tokens arrive, or after a `Refuse`, open a **spare** link to each other member, a second apart, and send only `Hello`. A new primary announces itself there.
+  With none, dial one at once if the primary is silent for 1.25 s. Keep a spare for 30 s after it leaves `servers`. Two URLs for one server do no harm.
+- With TLS, wait a further random 0–3 s before each spare, or the cell's handshakes make that standby late. If you can, offer only TLS 1.3, one small key share and no resumption.

@@ -83,3 +83,21 @@ whole retention time, and `bench`'s checker passes the history. With two faults,
 every phone must be advancing within 7 s of the last repair, and keep the 2 s from then on.
 
 `python tests/planted.py 200` tests those checks, by [planting bugs](#planted-bugs-counted) in the real core.
+
+## Faults and checks in full
+
+A `chaos` seed draws a fleet of 2 to 6 servers and [a storm of faults](simulator.md#faults-and-checks-in-full), which spares only the last copy of an acknowledged token. A fifth of seeds add a fleet under pressure, and a quarter add one
+whose engines are not deterministic. Each also has a fleet named `restores`, which spares nothing: it goes back to old or blank disks and stores, under wrong dates.
+
+- **At every step,** each token shown is on its primary's disk and another, and one process at most serves each epoch.
+- **Whoever serves a cell** has all its acknowledged tokens, and no expired or erased session. [The judge](judging-text-from-outside.md) counts true seconds of service, and reads no server's clock.
+- **While one server stays faulty,** every cell serves, or names that server as the one that it awaits and serves within 5 s of its repair.
+- **Afterwards,** every cell is whole and back home within 30 s, the checker passes, and expired text leaves every disk.
+
+A failure is `late`, `unsafe`, a `crash`, or one of `TEXT`: `lost`, `early`, `overdue`, `revived`, `erased` or `wrong`. The last lines count those, and the sessions that were excused because no design could have done better.
+A seed takes about 8 s. About a third of seeds overlap their faults, and judge waits only from 7 s after the last repair, or from 12 s if one fault lasts.
+
+`python benchmarks/random_fleets.py 0 100 out` looks for late tokens instead. Its fleets are small and near their verifiers' limits, with batches of 10 to 300 ms and one fault or none.
+It keeps the scenario and the history of each one that breaks a promise.
+
+Any edit changes a seed's run, so turn a failing seed into a script with `tests/simulated.py`.
