@@ -7,7 +7,7 @@ No server can tell that its disk is old, so up to 0.4.0 a restarted cell waited 
 ## What was chosen
 
 The census did two jobs. It fenced older primaries, which needs all but one server, since a write needs two. And it found every shown token, which matters only session by session, where the phone knows the answer.
-[The architecture](../docs/architecture.md#doubt) has the rules. The old design is at 6b1ba53, and the new one landed in 952cd9c. The other options below were weighed by reasoning, and not built.
+The rules are [below](#the-rules). The old design is at 6b1ba53, and the new one landed in 952cd9c. The other options below were weighed by reasoning, and not built.
 
 | Question | Chosen | The other way, and why not |
 | --- | --- | --- |
@@ -65,3 +65,12 @@ A phone that was shown more then gets an error, and one that asks from the start
 
 `tests/sim/test_vouching.py` and `test_running_first.py` plant the model's mutants in the real code, each with a history that catches it. `tests/vectors/vouching.json` holds both clients to the phone's rules.
 Two real phones of 0.4.0 waited through a doubt, one of them in mid-reply, and got the right text when the server returned.
+
+## The rules
+
+A cell [in doubt](../docs/promises.md#a-cell-in-doubt) serves, quotes and hands on only the sessions that it has **cleared** (`replication/doubt.py`).
+
+1. A session is cleared if its phone [vouches](../docs/protocol.md#vouching) to this primary, and the copy begins with the phone's text. No token is ever taken from a phone. Standbys get the mark with the text, and keep it only in memory.
+2. Any other request is saved, and then refused. A copy that matches a saved request takes that request's stamp instead of expiring.
+3. Once the line is `retention_s` old, a session is cleared unless its copy fails to match a saved request.
+4. Takeovers inherit the doubt. It ends when a census has merged every server, and a later write is confirmed.

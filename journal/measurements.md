@@ -405,3 +405,14 @@ These figures are from the simulator, with all 23,750 phones and one short run f
 | Five restart at once: goodput in the worst 5 s | 48% | 87% |
 
 The 3.2 s is for riders who moved just then; the others took 1.6 s. [The journal](forty-servers.md) has every attempt.
+
+## What riders got on simulated `assistant` in 0.3.0
+
+| `assistant`: 800 phones, long prompts, two failovers | Goodput | Median rider | Slowest 5% | Under 5 | Slower |
+| --- | --- | --- | --- | --- | --- |
+| `flow` | 3,637 | 2.4 | 2.1 | 81% | 67% |
+| `flow --floor 3` | 3,462 | 3.1 | 3.0 | 87% | 9% |
+| `verifier-only` | 2,354 | 2.9 | 2.8 | 100% | |
+
+That verifier pays for each token that it checks, so it is overloaded whatever the policy. `flow` gains by favouring the phones that draft well, and holds the rest near
+[the rate floor](../docs/scheduling.md#how-flow-decides).

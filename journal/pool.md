@@ -193,7 +193,7 @@ lender to reproduce known tokens would prove nothing for a real model. So a new 
 
 ## The budget's rules in full
 
-The first two are for batches of 30 ms. They come from one forecast (`control/estimates/forecast.py`), and so are shorter for slower verifiers:
+The [limits on cold text](#how-much-text-may-be-cold) come from one forecast (`control/estimates/forecast.py`), and so are shorter for slower verifiers:
 
     the wait so far + noticing the loss + the running batch, with its prefill
         + 1.15 x cold tokens / the rate of prefill + its own batch + the process's delays + the save  <=  2 s, or 5 s if a primary is lost
@@ -212,3 +212,15 @@ The rate allows for the turns that each heir would have to give, to its own ride
   Without lending, the same holds in the first 14 s of a drain, until the successor's copies have caught up.
 - **Copies go ahead of new prompts,** and of turns that are not due, if a recovery nears its budget, or if one helper alone holds more than its loss has time for. A prompt that has been held up for 3 s goes first in one batch of four, unless a cell is waiting to move there or batches take over about 100 ms. A drain's copies go first for its 14 s.
 - **With batches of over about 100 ms,** a lost helper cannot be made up for in 2 s. A session then moves to a helper only if its own verifier is lost, leaving or full.
+
+## How much text may be cold
+
+A wide pool needs no warm text. A small one keeps enough warm that the rest could be prefilled in these times:
+
+| After | Prefill |
+| --- | --- |
+| The loss of the primary and one other server | 1.5 s, or 1 s with two or fewer servers to prefill |
+| The loss of a helper, which earns no extra time | About 0.5 s, falling to one batch's time if the helper is full |
+| A planned handover | 0.6 s |
+
+The first two are for batches of 30 ms, and are shorter for slower verifiers.

@@ -82,11 +82,11 @@ Some verifiers have jitter, a slot or two, or batches that are smaller than a pr
 whole retention time, and `bench`'s checker passes the history. With two faults, every wait is judged as in `bench`. After a storm,
 every phone must be advancing within 7 s of the last repair, and keep the 2 s from then on.
 
-`python tests/planted.py 200` tests those checks, by [planting bugs](#planted-bugs-counted) in the real core.
+`python tests/planted.py 200` tests those checks, by [planting bugs](#planted-bugs-that-stayed-hidden) in the real core.
 
 ## Faults and checks in full
 
-A `chaos` seed draws a fleet of 2 to 6 servers and [a storm of faults](simulator.md#faults-and-checks-in-full), which spares only the last copy of an acknowledged token. A fifth of seeds add a fleet under pressure, and a quarter add one
+A `chaos` seed draws a fleet of 2 to 6 servers and a storm of faults, which spares only the last copy of an acknowledged token. A fifth of seeds add a fleet under pressure, and a quarter add one
 whose engines are not deterministic. Each also has a fleet named `restores`, which spares nothing: it goes back to old or blank disks and stores, under wrong dates.
 
 - **At every step,** each token shown is on its primary's disk and another, and one process at most serves each epoch.

@@ -31,7 +31,7 @@ Drafting gains under 5% in three cases:
 - The ceiling is the most that any schedule could give, worked out from the phones' true parameters.
 - A star or a hollow dot means that some run broke the promise of [fairness](../docs/promises.md) or refused a phone. Only baselines broke it,
   and no run gave a wrong token or lost one.
-- The simulator charges nothing for CPU time, so it is [an optimist](simulator.md#error-against-real-runs): by up to about 2% for
+- The simulator charges nothing for CPU time, so it is [an optimist](../docs/performance.md#method): by up to about 2% for
   `flow` on such cells, and more for rounds. That is why no verifier here is faster than 15 ms. [Performance](../docs/performance.md) has
   real runs. Times are from a 32-core Intel Xeon virtual machine; the other figures do not depend on the machine.
 
