@@ -38,7 +38,7 @@ Slices follow sessions, and not yet the cells' bids. That gives every cell the s
 ## What each change gained
 
 **Workers.** On 32 virtual cores, alternating with 0.4.0. That release cannot read the file, so it ran the same crowd and verifier for 20 s from a script, with riders joining over 5 s and not 15.
-The machine's host had other tenants. The last column is how long its cores, summed, waited for the host during the step that held the run.
+The machine's host had other tenants. The last column is how long its cores, summed, waited for the host during that run and any that were timed with it.
 
 | | Tokens/s | Verifier busy | Longest wait | µs of CPU a token | Waited for the host |
 | --- | --- | --- | --- | --- | --- |

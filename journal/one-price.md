@@ -30,7 +30,7 @@ helper otherwise had just its due turns. A station with batches of 400 ms gave 2
 I did not run placing and the price apart. I had expected gathering to halve the loans, and it saved 7%. The busiest primary sends 198 a second.
 From 40 to 100 s the fleet gave 10,050 tokens/s, with no refusals. A rider had 9.6 at the busiest station, 9.3 at the second, and 11.9 elsewhere. Seven seconds after the second's server died, its riders had 9.4.
 
-On real processes, with 20 AMD EPYC cores, `benchmarks/pool.py OUT scenarios/uneven-line.toml:54` ran three times on each commit in turn. That leaves out the fault. Every promise held, also by an outside audit.
+On real processes, with 20 AMD EPYC cores, `benchmarks/pool.py OUT scenarios/uneven-line.toml:54` ran three times on each commit in turn. That leaves out the fault. Every promise held.
 In the first pair the host withheld about a tenth of the cores' time. The load generator ran at most 7 ms late at p99.
 
 | | Tokens/s | Slowest 5% | First token at p99 | Busiest server's core |

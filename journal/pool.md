@@ -224,3 +224,7 @@ A wide pool needs no warm text. A small one keeps enough warm that the rest coul
 | A planned handover | 0.6 s |
 
 The first two are for batches of 30 ms, and are shorter for slower verifiers.
+
+## A simulated power cut
+
+For 135,000 tokens and verifiers that prefill 10,000 a second, the last session resumes after 6.2 s on three and 4.6 s on five, in the simulator.

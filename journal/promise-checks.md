@@ -462,9 +462,9 @@ The runs under load had four cores each. Single cases on cores of their own ran 
 | `/health` while etcd is down | **Broken**, also on 0.3.0. [The bug.](bugs/spares-cried-outage.md) |
 | A drained server and former candidates | **Broken** (4 runs); seven others held, as did one at 56e0068. [The bug.](bugs/drained-server-keeps-former-candidates.md) |
 | `enforce` | Held |
-| A long prompt at a border | **Broken** (2 runs); two controls held, as did one at 2f1556b. [The bug.](bugs/a-move-charged-twice.md) |
-| A token function that fails | **Broken** (3 runs); two controls held, as did one at 2f1556b. [The bug.](bugs/a-link-with-no-token.md) |
-| A drafter's odd ids | **Broken** (2 runs), also on 0.3.0; the control held, as did one at 2f1556b. [The bug.](bugs/odd-ids-from-a-drafter.md) |
+| A long prompt at a border | **Broken** (2 runs); two controls held, as did one at a commit that was not kept. [The bug.](bugs/a-move-charged-twice.md) |
+| A token function that fails | **Broken** (3 runs); two controls held, as did one at a commit that was not kept. [The bug.](bugs/a-link-with-no-token.md) |
+| A drafter's odd ids | **Broken** (2 runs), also on 0.3.0; the control held, as did one at a commit that was not kept. [The bug.](bugs/odd-ids-from-a-drafter.md) |
 | Control characters in a schema | **Broken**. [The bug.](bugs/control-characters-in-a-schema.md) |
 | A plug-in's reader is killed twice; its `count` hangs; a token has no piece | **Broken** (2 runs each), the last also on 0.3.0. Each control held, as did a slow `count`. [The bug.](bugs/calls-into-a-plug-in.md) |
 | Python and JavaScript phones under faults | Two runs had no wrong token in 1,337 replies. One counted a single late wait. |
@@ -1081,8 +1081,8 @@ Three testers shared it, while main moved. The first made these runs, with the s
 | 8 | 0ba495d | Full cells | Failed only by waits across back-to-back faults | 135,818 | 434 / 0 / 0 |
 | 9 | 60c8fa5 | 5 servers, fleet edits | Held | 317,683 | 304 / 0 / 0 |
 | 10 | 05cbed9 | 16 servers | Failed: 16 servers started on four cores, and the generator was late | 157,287 | 318 / 0 / 333 |
-| 11 | 7fbf79c | 4 servers, wavering, overlapping faults | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 127,485 | 216 / 109 / 0 |
-| 12 | 7fbf79c | The same on 3 | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 81,512 | 147 / 121 / 0 |
+| 11 | Not kept | 4 servers, wavering, overlapping faults | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 127,485 | 216 / 109 / 0 |
+| 12 | Not kept | The same on 3 | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 81,512 | 147 / 121 / 0 |
 | 13 | c161dba | Two cells, upgraded from b130ed3 | Held | 492,857 | 300 / 0 / 0 |
 | 14 | 975b0bc | 990 phones | Held | 714,270 | 273 / 0 / 0 |
 | 15 | c161dba | Two cells, wavering, overlapping faults | **Broken**: [cold caches](bugs/cold-caches-after-a-power-cut.md) | 131,139 | 425 / 0 / 0 |
