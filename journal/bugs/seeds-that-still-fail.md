@@ -21,6 +21,7 @@ A seed's run shifts with every change to the core, so none of those that are ope
 | 9202014 at ffb7edf | A wait of 2.08 s | Not traced |
 | 9202656 at ffb7edf | A phone had no share for 0.38 s | Not traced |
 | 10300242, just before a72ac28 | A resume in the fleet `third` was 0.14 s late | [A slow verifier was left only 4.2 s into the fault](slow-verifier-is-left-late.md#a-later-form). |
+| 20000793 at c2a0880 | A cell was not home after 30 s | It had 700 sessions, 120 ms batches and slow disks, so a move was expected to make phones wait 2.3 s, and was held. New sessions were refused for the move only after 22 s, once the home had room. The check's 30 s do not allow for that. |
 | 9300444 at 3c30dc4 | fair was broken at 19.775 s, a session of phone 3 in cell 3 had waited 2.497 s | Not traced |
 | 9300745 at 3c30dc4 | fair was broken at 28.657 s, admitted phone 1 in cell 1 had under 0.1% of the uplink for 0.341 s | Not traced |
 
@@ -37,6 +38,7 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 | 20001138 at 1f78d02 | A stale text won under wrong dates, in an epoch that a restored store had lost. The judge excused that only if the restore came after the request, and now also if the store was still behind. |
 | 20000477 at d8f4d26 | [The record did not know the highest term in use](../lines-and-ranks.md#what-was-guessed-wrong), so a stale text won. |
 | 20000558 at c2a0880 | The storm rolled back two disks, took the cell out of the fleet file, and ran `drain --erase` on the third. That deletes a removed cell's copy by design, so the storm now spares it if it is the last. |
+| 20001596 at ba75971 | A false alarm. After an outage of 8.4 s, a seat lapsed just after the restarted shaper had been told of it, and the check forgot the phone's 5 s to resume. |
 | 5000542, 5001009, 5001436, 5001927 | [A home that had become quick was not measured again](home-too-slow-for-the-move.md). |
 | 5000951 | [No standby could serve, and the reserve was not listed](no-standby-can-serve.md). |
 | 5001622 | [A slow primary handed over at the worst moment](move-at-the-end-of-a-long-batch.md). |
