@@ -1,11 +1,16 @@
 """A cell's home is moved so far that none of its new candidates has ever held it."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 from sim.test_doubt import reaches_the_mark
 from simulated import LONG, Probe, doubts, flowing, running
 
 from draftcell.cell.former import FormerCandidates
+from draftcell.protocol.peer import Member, Record
+from draftcell.replication.census import Census
+from draftcell.replication.claims import Claim
 from draftcell.server.candidates_file import FILE_NAME, former_candidates
 
 
@@ -203,3 +208,17 @@ def test_a_damaged_list_of_candidates_is_logged_and_a_missing_one_is_not(tmp_pat
     (tmp_path / FILE_NAME).write_bytes(b"\xff{")
     former_candidates(tmp_path)
     assert f"cannot read {tmp_path / FILE_NAME}" in caplog.text
+
+
+def test_a_former_candidate_that_a_census_left_out_is_merged_by_the_next():
+    """Only other servers remembered it, and the record that was claimed does not name it."""
+    me, other = Member("s0", 1), Member("s1", 1)
+    context = Mock(me=me, candidates=["s0", "s1"], former=tuple, longest_round_trip_s=lambda names: 0)
+    census = Census(context, Claim(Record(1, 1, me, (other,)), "", former=("s9",)))
+    census.merged(other)
+    census.want(0, 1, silent=lambda name: True)
+    census.answered(other, context.send.call_args.args[1].poll)
+    census.want(0, 1.1, silent=lambda name: True)
+    assert census.left_out == ("s9",)
+    census.want(2, 3)
+    assert census.to_merge == ["s9"]

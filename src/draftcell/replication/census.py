@@ -83,5 +83,5 @@ class Census:
         if self._after is None:
             return []
         context = self._context
-        names = dict.fromkeys([*self._named, *context.candidates, *self._former, *context.former()])
+        names = dict.fromkeys([*self._named, *self.left_out, *context.candidates, *self._former, *context.former()])
         return [name for name in names if name != context.me.name and name not in self.without]
