@@ -224,3 +224,38 @@ def test_a_note_that_returns_to_a_cell_in_doubt_expires_nothing_that_was_served_
     start()
     sim.run_until(lambda: not sim.record(0).unmerged, 4, "the doubt to end")
     assert resumable(sim, name="since")
+
+
+def test_notes_expire_nothing_that_only_the_missing_server_has_served_since():
+    sim, wakes, _ = asleep_through_a_removal("s0", "s1", servers=7)
+    starts = [sim.faults.kill(sim.machines[name]) for name in ("s2", "s3")]
+    for wake in wakes:
+        wake()
+    ask_and_leave(sim, name="since")
+    missing = sim.faults.kill(sim.machines["s0"])
+    for start in (sim.faults.inject("wipe", sim.machines["s1"]), *starts):
+        start()
+    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+    missing()
+    sim.run_until(lambda: not sim.record(0).unmerged, 4, "the doubt to end")
+    assert resumable(sim, name="since")
+
+
+@pytest.mark.parametrize(("missing", "then"), [("s2", "returns"), ("s2", "restarts"), ("s0", "returns"), ("s0", "")])
+def test_a_short_copy_expires_once_the_missing_server_has_no_better_or_is_given_up(missing, then):
+    sim = running(1, 1, servers=4, retention_s=15)
+    fleet, wake = sim.fleet, shown_without(sim, "s2")
+    sim.reload(without_the_cell(fleet))
+    sim.run_for(20)
+    start = sim.faults.kill(sim.machines[missing])
+    sim.faults.inject("wipe", sim.machines["s1"])()
+    sim.reload(fleet)
+    wake()
+    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+    power_cut(sim)
+    assert answer_to(sim, LONG) is False and "s2" in holders(sim, LONG)
+    start() if then else sim.faults.go_on_without(missing)
+    if then == "restarts":
+        power_cut(sim)
+    sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 4, "the doubt to end")
+    assert answer_to(sim, LONG) == "unknown_session"

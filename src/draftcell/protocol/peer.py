@@ -32,6 +32,7 @@ class Found(Struct, array_like=True, frozen=True, gc=False):
     progress: Progress  # of the furthest whole copy
     lines: tuple[Line, ...]  # in which its sessions were last served
     without: tuple[str, ...] = ()
+    dropped: Progress | None = None  # of a copy that got further, so the sessions expire unless the missing one did too
 
 
 class Record(Struct, frozen=True, gc=False):

@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Found, Lines, Piece, PreVote, Record, Removal, Wait, Witness
+from draftcell.protocol.peer import Found, Lines, Piece, PreVote, Progress, Record, Removal, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.inheritance import run_out
@@ -66,18 +66,33 @@ class Doubt:
     def counted(self, left_out: tuple[str, ...], found: Found | None) -> None:
         """The term's first census is over. What an earlier one found still counts if it lacked the same server."""
         earlier, served = self.found, set(map(lines.line_of, self._table.stamps()))
-        suspect = [replace(found, without=left_out)] if found and left_out else []
-        if earlier and earlier.without == left_out and served.intersection(earlier.lines):
+        suspect = [found] if found else []
+        if earlier and earlier.without == left_out and (earlier.dropped or served.intersection(earlier.lines)):
             suspect.append(earlier)
-        self.found = min(suspect, key=lambda each: each.progress, default=None)
+        elif earlier and earlier.dropped:  # and no copy that got as far has come
+            self._run_out(earlier)
+        self.found = min(suspect, key=lambda each: (not each.dropped, each.progress), default=None)
         self.missing, self._ran_out = left_out, False
 
-    def noted(self, note: Removal) -> None:
-        """A dropped copy may have had more. What has been served since is stamped in a later line, and stays."""
-        if self.found and note.passed(self.found) and not self._ran_out:
+    def met(self, name: str, reached: Progress | None, note: Removal | None) -> None:
+        """How far that server's copy has got, if it is whole, or else its note of one that was dropped."""
+        if (found := self.found) is None:
+            return
+        if found.dropped is None:
+            if note and note.passed(found):
+                self._run_out(found)
+        elif name in found.without:
+            if reached and reached >= found.dropped:
+                self.found = None
+            else:
+                self._run_out(found)
+
+    def _run_out(self, found: Found) -> None:
+        """Those copies may be short. What has been served since is stamped in a later line, and stays."""
+        if not self._ran_out:
             self._ran_out, table = True, self._table
             self._context.log("the cell was out of the fleet file for too long, so sessions from before that expire")
-            earlier = {line: each for line, each in table.lines.items() if line in {*self.found.lines} - {table.line}}
+            earlier = {line: each for line, each in table.lines.items() if line in found.lines and line != table.line}
             self._primary.ageing.meet(run_out(earlier), {})
 
     def sure(self, phone: str, name: bytes, copy: Session | None) -> bool:

@@ -7,6 +7,7 @@ skip, and otherwise once it has merged one more such process. Any other primary 
 Copies that were dropped with a removed cell leave only a note of how far they had got. If a census finds none left that
 got as far, the rest may be short, so their sessions expire too. They also do if all but one of the record's servers
 have such a note: an ack needs two of them, so the cell has not been served since.
+A census that left a server out cannot tell that no copy got as far, so it leaves that to its `doubt`.
 """
 
 from collections.abc import Callable
@@ -26,7 +27,7 @@ class Inheritance:
     def __init__(self, context: Context, record: Record, begin_line: Callable[[], object]) -> None:
         self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
-        self.found: Found | None = None  # by a census, if no process vouched for it
+        self.found: Found | None = None  # by a census that left a server out, if no process vouched for it
         self.began_at = context.clock.time()
         self._context = context
         self._record = record
@@ -60,28 +61,33 @@ class Inheritance:
         patience_s = LATE_S + self._context.longest_round_trip_s(self.awaited) if self._listed else 0.0
         return not self.complete and now - self.began_at >= patience_s
 
-    def review(self, read_back: bool, census_at: float) -> bool:
+    def review(self, read_back: bool, census_at: float, left_out: tuple[str, ...]) -> bool:
         """True if it is complete. `read_back` says that the store was seen to hold the claim after it was won."""
         if not self.complete and (census_at >= self.began_at or (self._vouched and read_back)):
             copy = self._context.copy
             self.complete, copy.whole, self.written = True, True, copy.written
-            if census_at >= self.began_at and (self._expire_if_removed() or not (self._new_line or self._vouched)):
+            if census_at >= self.began_at and (self._removed(left_out) or not (self._new_line or self._vouched)):
                 self._begin_line()
         return self.complete
 
-    def _expire_if_removed(self) -> bool:
+    def _removed(self, left_out: tuple[str, ...]) -> bool:
         """A dropped copy says nothing if sessions were served in a line that it did not know."""
         table = self._context.copy.table
         served = set(map(lines.line_of, table.stamps())) - ({table.line} if self._new_line else set())
-        found, notes = Found(self._furthest, tuple(sorted(served))), self._dropped
-        short = not self._vouched and any(note.passed(found) for note in notes.values())
-        last = {name for name, note in notes.items() if note.knew(found) and note.progress[0] == self._furthest[0]}
-        if removed := short or (bool(last) and len(set(self._record.holders) - last) < 2):
+        found, notes = Found(self._furthest, tuple(sorted(served)), left_out), self._dropped
+        further = [note.progress for note in notes.values() if note.passed(found) and not self._vouched]
+        epoch, _ = max([self._furthest, *further])
+        last = {name for name, note in notes.items() if note.knew(found) and note.progress[0] == epoch}
+        if (further and not left_out) or (last and len(set(self._record.holders) - last) < 2):
             self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
             table.meet(run_out(table.lines))
-        elif served and not self._vouched:
+            return True
+        if further:
+            unclosed = tuple(line for line, (_, mark) in table.lines.items() if mark != lines.CLOSED)
+            self.found = Found(self._furthest, unclosed, left_out, max(further))
+        elif served and left_out and not self._vouched:
             self.found = found
-        return removed
+        return bool(further)
 
 
 def run_out(known: Lines) -> Lines:

@@ -92,8 +92,7 @@ class Primary:
             self.table.meet_waits(waits)
         for theirs in claim.lines:  # or two stale copies could meet, and count as fresh, before a third expires both
             self.ageing.meet(theirs, {})
-        if copy.removed:
-            self.doubt.noted(copy.removed)
+        self.doubt.met(context.me.name, copy.progress if copy.whole else None, copy.removed)
 
     def close(self) -> None:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
@@ -276,8 +275,8 @@ class Primary:
         if note is not None and note.progress[0] == self.epoch and self.table.line in note.lines:
             self._missed_removal(sender, note.progress[1])
             return
-        if note is not None:  # now, since that server forgets it once it is in step
-            self.doubt.noted(note)
+        if isinstance(message, peer.Holdings):  # now, since that server forgets both once it is in step
+            self.doubt.met(sender.name, message.progress if message.whole else None, note)
         self._streams.receive(sender, message, self._context.clock.time())
 
     def _missed_removal(self, sender: Member, seq: int) -> None:
@@ -314,10 +313,11 @@ class Primary:
 
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""
+        missing = self.census.left_out
         counted = not self._inheritance.complete and self.census.taken_at >= self._inheritance.began_at
-        complete = self._inheritance.review(self.membership.read_back, self.census.taken_at)
+        complete = self._inheritance.review(self.membership.read_back, self.census.taken_at, missing)
         if counted:
-            self.doubt.counted(missing := self.census.left_out, self._inheritance.found)
+            self.doubt.counted(missing, self._inheritance.found)
             but = f" but {missing[0]}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
             self.doubt.void_waits()
