@@ -93,7 +93,8 @@ class Peers:
 
     def reload(self, fleet: Fleet) -> None:
         self.fleet = fleet
-        self.settings = {key: zlib.crc32(peer.encode(getattr(fleet, key))) for key in SHARED_SETTINGS}
+        # An encoding omits a default only if it is the very same object, which in a worker's copy it is not.
+        self.settings = {key: zlib.crc32(ascii(getattr(fleet, key)).encode()) for key in SHARED_SETTINGS}
 
     def process(self, name: str, cell: int) -> str:
         """Of that server, the one that has the cell."""
