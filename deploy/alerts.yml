@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: "Saves in cell {{ $labels.cell }} are slow. Look at its servers' disks and links."
 
+      - alert: DraftcellSlowFirstToken
+        expr: max by (cell) (draftcell_longest_unanswered_seconds) > 10
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Riders in cell {{ $labels.cell }} wait over 10 s from their ask to a first token."
+
       - alert: DraftcellFull
         expr: sum by (cell) (rate(draftcell_refusals_total{reason="full"}[2m])) > 0
         for: 5m

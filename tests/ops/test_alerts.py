@@ -124,6 +124,8 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
             links.enter_context(phone_link(fleet, f"rider-{number}")).say(Ask(1, Request("?", number, 3000)))
         recording.wait_for('draftcell_refusals_total{cell="0",reason="full"')
         recording.hold(6, "Full")
+        # These links never ask again, so their real wait is lengthened.
+        recording.hold(2, "SlowFirstToken", edit=lambda real: {n: v + 11 * ("unansw" in n) for n, v in real.items()})
 
         front = front_of(fleet, "a")
         limit = front.rlimit(resource.RLIMIT_NOFILE)

@@ -33,6 +33,7 @@ HEALTHY = {
     'draftcell_standbys{cell="7"}': "2x14 1 2x4",
     'draftcell_standbys_wanted{cell="7"}': "2x20",
     'draftcell_longest_wait_seconds{cell="7"}': "2x20",
+    'draftcell_longest_unanswered_seconds{cell="7"}': "1x14 12 1x4",
     'draftcell_uplink_allotted_ratio{cell="7"}': "1x20",
     'draftcell_uplink_smallest_share_ratio{cell="7"}': "0.001x20",
     'draftcell_shaper_silence_seconds{cell="7"}': "0.5x20",
@@ -57,6 +58,7 @@ TROUBLES = [
     ("ShortOfStandbys", "draftcell_standbys{", "2x16 1x3"),
     ("Flapping", "draftcell_epoch", "1+1x20"),
     ("SlowSaves", 'draftcell_save_seconds_bucket{cell="7",le="0.25"}', "0+900x20"),
+    ("SlowFirstToken", "draftcell_longest_unanswered_seconds", "1x17 17x2"),
     ("Full", 'draftcell_refusals_total{cell="7",reason="full"}', "0+5x20"),
     ("ShaperSilent", "draftcell_shaper_silence_seconds", "0x19 30"),
     ("PhonesDenied", 'draftcell_concern{cause="denials"', "0x16 1x3"),
@@ -120,3 +122,12 @@ def test_the_service_owns_the_folder_of_the_documented_records_file():
     (owned,) = re.findall(r"^StateDirectory=(.*)", (DEPLOY / "draftcell@.service").read_text(), re.MULTILINE)
     (records,) = re.findall(r'records.sqlite = "(.*?)"', (DEPLOY.parent / "docs" / "operations.md").read_text())
     assert Path(records).parent in [Path("/var/lib", name) for name in owned.split()]
+
+
+def test_the_dashboards_queries_parse_and_use_only_metrics_that_exist(tmp_path):
+    text = (DEPLOY / "grafana.json").read_text()
+    queries = [target["expr"] for panel in json.loads(text)["panels"] for target in panel["targets"]]
+    rules = [{"record": f"query{number}", "expr": query} for number, query in enumerate(queries)]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    check("promtool", "check", "rules", tmp_path / "rules.yml")
+    assert queries and {name.removesuffix("_bucket") for name in re.findall(r"draftcell_(\w+)", text)} <= set(HELP)

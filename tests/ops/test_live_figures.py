@@ -116,3 +116,10 @@ def test_a_server_remembers_a_stall_after_the_cell_has_moved():
 def test_an_https_page_sends_its_token_to_no_plain_address(scheme, plain):
     named = view("a", 10, 1) | {"servers": {"b": "https://b", "c": "http://c"}}
     assert watched([[named]], scheme)[1] == ["a/live", "https://b/live", *plain]
+
+
+@pytest.mark.parametrize(("waiting_for", "wait_s"), [("the record store", 5), ("", 0.5)])
+def test_time_with_no_primary_is_a_wait_if_a_standby_misses_it_too(waiting_for, wait_s):
+    led, dark = view("a", 10, 1, waits=[("ann", 0.5, 10)]), view("b", 15, 1, role="standby")
+    dark["status"]["cells"][0]["waiting_for"] = waiting_for
+    assert shown([led], [dark], [view("b", 16, 2, waits=[("ann", 0.1, 16)])])["waits"] == {"ann": wait_s}

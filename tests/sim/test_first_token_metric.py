@@ -1,7 +1,7 @@
 """The first-token figures count from the ask."""
 
 import pytest
-from simulated import Probe, fleet
+from simulated import Probe, fleet, running
 
 from draftcell.engine.asks import Asks
 from draftcell.protocol import phone as wire
@@ -35,3 +35,19 @@ def test_a_wait_runs_through_refusals_and_is_hidden_once_its_phone_stops_asking(
     assert (asks.waits_s(3), asks.waits_s(9)) == ({"ada": 3}, {})
     asks.heard("ada", "link", 2, 10)
     assert asks.answered("ada", 11) == 1
+
+
+def test_time_behind_refusals_is_counted(monkeypatch):
+    sim = running({"count": 1, "reply_tokens": 3000}, for_s=3)
+    meter, probe = sim.primary().node.cells[0].meter, Probe(sim)
+    before_s, ask = meter.first_tokens.sum, wire.Ask(1, wire.Request("Next train?", 1, 5))
+    with monkeypatch.context() as full:
+        full.setattr("draftcell.engine.seating.capacity.Capacity.for_new", lambda _: 0)
+        for _ in range(3):
+            probe.send(ask)
+            sim.run_for(2)
+    assert len(probe.all(wire.Refuse)) == 3
+    assert meter.asks.waits_s(sim.primary().process.time()) == {"probe": pytest.approx(6, rel=0.1)}
+    probe.send(ask)
+    sim.run_for(1)
+    assert meter.first_tokens.sum - before_s == pytest.approx(6, rel=0.1)

@@ -42,14 +42,15 @@ class AdminClient:
     """Use as `async with AdminClient(fleet) as admin`.
 
     With `expired`, certificates' dates are not checked. An old key may have been given away, so such a server is
-    shown a token that allows only a reload.
+    shown a token that allows only a reload. A server that only reads gives its own credentials as `reader`.
     """
 
-    def __init__(self, fleet: Fleet, expired: bool = False) -> None:
+    def __init__(self, fleet: Fleet, expired: bool = False, reader: Credentials | None = None) -> None:
         self._fleet = fleet
         self._turns = asyncio.Semaphore(AT_ONCE)
         name = f"operator-{secrets.token_hex(6)}"  # any fixed name could be revoked, and then nothing could undo that
-        headers = Credentials(fleet.secret_file).headers("reload" if expired else "admin", name)
+        credentials = reader or Credentials(fleet.secret_file)
+        headers = credentials.headers("metrics" if reader else "reload" if expired else "admin", name)
         if (tls := client_context(fleet.tls)) and expired:
             tls.verify_flags |= NO_CHECK_TIME
         connector = aiohttp.TCPConnector(ssl=tls or True, limit=0, resolver=Resolver())

@@ -30,6 +30,7 @@ class CellView(Struct):
     note: str = ""  # empty when all is as the fleet file says
     missing: list[str] = []  # while it is in doubt
     waiting_sessions: int = 0  # because of that
+    station: str = ""
 
 
 class ServerView(Struct):
@@ -72,7 +73,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     # A deposed primary may not know it yet, so only the highest epoch is believed.
     epoch = max((report.epoch for report in reports.values()), default=0)
     current = {name: report for name, report in reports.items() if report.epoch == epoch}
-    view = CellView(settings.id, settings.home, epoch=epoch)
+    view = CellView(settings.id, settings.home, epoch=epoch, station=settings.station_name)
     view.primary = next((name for name, report in current.items() if report.role == "primary"), None)
     if view.primary is None:
         named = next((report.primary for report in current.values() if report.primary), None)

@@ -26,6 +26,7 @@ from draftcell.server import purges
 from draftcell.server.admin_access import READERS, Access
 from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
+from draftcell.server.metrics.survey import Survey
 
 CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
@@ -33,6 +34,7 @@ CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
 PAGE = {
     "/": ("index.html", "text/html"),
+    "/fleet.js": ("fleet.js", "text/javascript"),
     "/page.css": ("page.css", "text/css"),
     "/page.js": ("page.js", "text/javascript"),
     "/plot.js": ("plot.js", "text/javascript"),
@@ -44,7 +46,8 @@ _encoder = msgspec.json.Encoder()
 
 
 class Admin:
-    def __init__(self, node: Node, access: Access, front_pid: int) -> None:
+    def __init__(self, node: Node, access: Access, survey: Survey, front_pid: int) -> None:
+        self._survey = survey
         self._node = node
         self._access = access
         self._live = Live(node)
@@ -93,6 +96,9 @@ class Admin:
     async def metrics(self, request: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=generate_latest(self._registry), headers=headers)
+
+    async def fleet(self, request: web.Request) -> web.Response:
+        return web.Response(body=await self._survey.json(), content_type="application/json")
 
     async def live(self, request: web.Request) -> web.Response:
         try:
@@ -143,7 +149,7 @@ def admin_app(
     node: Node, credentials: Credentials, reload: Callable[[], Awaitable[str]], front_pid: int
 ) -> web.Application:
     access = Access(credentials, node)
-    admin, app = Admin(node, access, front_pid), web.Application()
+    admin, app = Admin(node, access, Survey(node, credentials), front_pid), web.Application()
     app.cleanup_ctx.append(admin.recording)
     app.on_response_prepare.append(access.add_headers)
     app.add_routes(
@@ -154,6 +160,8 @@ def admin_app(
             web.get("/metrics", access.guard(admin.metrics, *READERS)),
             web.get("/live", access.guard(admin.live, *READERS)),
             web.options("/live", _preflight),
+            web.get("/fleet", access.guard(admin.fleet, *READERS)),
+            web.options("/fleet", _preflight),
             web.get(f"{CELL}/sessions", access.guard(admin.sessions, "admin"), allow_head=False),
             web.post(f"{CELL}/recover", admin.command(partial(_recover, node))),
             web.post("/drain", admin.command(lambda _: node.drain())),

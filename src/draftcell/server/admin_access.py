@@ -54,7 +54,7 @@ class Access:
             sources = " ".join(origins)
             policy = f"default-src 'self'; img-src data:; connect-src 'self' {sources}; frame-ancestors 'none'"
             headers["Content-Security-Policy"] = policy
-        elif request.path == "/live" and (origin := request.headers.get("Origin")) in origins:
+        elif request.path in ("/live", "/fleet") and (origin := request.headers.get("Origin")) in origins:
             headers["Access-Control-Allow-Origin"] = origin
             headers["Access-Control-Allow-Headers"] = "Authorization"
             headers["Access-Control-Max-Age"] = "600"

@@ -1,5 +1,6 @@
 // Draws what the watch has seen. Anything that a server sent goes in as text, never as markup.
 
+import { Fleet } from "./fleet.js";
 import { byAgreement, overTime } from "./plot.js";
 import { Ranking } from "./ranking.js";
 import { Watch, clock } from "./watch.js";
@@ -15,6 +16,7 @@ const figure = (value, digits = 0, unit = "") =>
   value == null ? NONE : value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits }) + unit;
 const percent = (value, digits = 0) => figure(value == null ? null : value * 100, digits, "%");
 
+const fleet = new Fleet();
 let watch = new Watch();
 let ranking = new Ranking();
 let paused = false;
@@ -52,7 +54,10 @@ function concernsOf(answering) {
 function badge(concerns, primary) {
   const outage = concerns.find(({ outage, name }) => outage && (!primary?.standing.serving || name === primary.name));
   if (outage || !primary?.standing.serving) return ["", outage?.text ?? "no primary in sight"];
+  const dark = fleet.seen?.cells.filter(({ serving, cell }) => !serving && cell !== watch.cell) ?? [];
+  if (dark.length) return ["", dark.length > 1 ? `${dark.length} cells are not served` : `cell ${dark[0].cell} is not served`];
   const [worst] = concerns;
+  if (!worst && !fleet.seen) return ["risk", `served by ${primary.name}; waiting for word of the fleet`];
   return worst ? ["risk", `served by ${primary.name}, but on ${worst.name}: ${worst.text}`] : ["good", `served by ${primary.name}`];
 }
 
@@ -63,17 +68,51 @@ function showHealth({ servers, primary }) {
   $("health").className = kind;
   show("health", text);
   if (paused) return;
-  fill($("concerns"), concerns.map(({ name, text }) => element("li", `${name}: ${text}`)));
-  $("concerns").hidden = concerns.length < 2;
+  const causes = fleet.seen?.causes ?? concerns.map(({ name, text }) => `on ${name}: ${text}`);
+  fill($("concerns"), causes.map((cause) => element("li", cause)));
+  $("concerns").hidden = !causes.length;
   document.querySelector("main").classList.toggle("stale", !answering.length);
   if (!answering.length) return;
   show("about", (primary ?? answering[0]).view.about);
-  const home = watch.sources.get(location.origin).view;
+  const home = watch.sources.get(location.origin).view ?? answering[0].view;
   const cells = home.status.cells.filter(({ cell, role }) => role !== "spare" || cell === watch.cell).map(({ cell }) => cell);
   if (String(cells) !== String([...$("cell").options].map(({ value }) => value))) {
     $("cell").replaceChildren(...cells.map((cell) => new Option(cell, cell, false, cell === watch.cell)));
   }
+  $("cell").value = watch.cell;
+  show("watched", `Cell ${watch.cell}`);
   document.title = `Cell ${watch.cell} · draftcell`;
+}
+
+/** A cell's link leads to its primary's page, unless this page's own server answers and knows the cell. */
+function showFleet() {
+  const { cells = [], urls } = fleet.seen ?? {};
+  const home = watch.sources.get(location.origin);
+  const name = (cell) => `${cell.station}, cell ${cell.cell}`;
+  const found = cells.filter((cell) => name(cell).toLowerCase().includes($("station").value.trim().toLowerCase()));
+  const rows = found.slice(0, WAITING_ROWS).map((cell) => {
+    const near = home.up && home.view.status.cells.some((held) => held.cell === cell.cell);
+    const url = near ? location.origin : (urls[cell.primary] ?? urls[cell.home]);
+    const link = element("a", name(cell));
+    if (url) link.href = `${url}/?cell=${cell.cell}`;
+    const made = row("", cell.state, figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
+    made.firstChild.append(link);
+    made.className = cell.serving ? "" : "down";
+    return made;
+  });
+  $("fleet").hidden = cells.length < 2;
+  show("served", `${cells.filter(({ serving }) => serving).length} of ${cells.length} cells served, worst off first`);
+  fill($("cells"), rows);
+}
+
+/** Any server that answers may lead to the cell, since the page's own may be dead. */
+function choose(cell) {
+  const known = [...watch.sources].filter(([url, { up }]) => up || url === location.origin);
+  [watch, ranking] = [new Watch(), new Ranking()];
+  watch.cell = cell;
+  for (const [url, { view }] of known) watch.sources.set(url, { view });
+  history.replaceState(null, "", cell === null ? location.pathname : `?cell=${cell}`);
+  if (paused) $("pause").click();
 }
 
 function showFigures({ primary, latest: last = {} }) {
@@ -149,7 +188,9 @@ function showEvents(events, failovers) {
 }
 
 async function refresh() {
-  const allowed = await watch.poll(sessionStorage.getItem("token"));
+  const [asked, token] = [watch, sessionStorage.getItem("token")];
+  const allowed = await watch.poll(token);
+  if (asked !== watch) return;
   $("sign-in").hidden = allowed;
   document.querySelector("main").hidden = $("choice").hidden = $("pause").hidden = !allowed;
   if (!allowed) {
@@ -157,8 +198,11 @@ async function refresh() {
     $("health").textContent = sessionStorage.getItem("token") ? "that token was refused" : "needs a token";
     return;
   }
+  fleet.poll(watch.sources, token).catch(console.error);
+  if (watch.cell !== null && fleet.seen?.cells.every(({ cell }) => cell !== watch.cell)) return choose(null);
   showHealth(watch);
   if (paused) return;
+  showFleet();
   const [samples, events] = [watch.samples, watch.merged("events")];
   const failovers = events.filter(({ took }) => took?.cell === watch.cell).map((event) => ({ ...event, ...event.took }));
   const { phones } = watch;
@@ -185,13 +229,10 @@ $("sign-in").addEventListener("submit", (event) => {
   sessionStorage.setItem("token", $("token").value.replace(/[^\w.-]/g, "") || "none");
   $("token").value = "";
 });
-$("cell").addEventListener("change", () => {
-  const home = watch.sources.get(location.origin);
-  [watch, ranking] = [new Watch(), new Ranking()];
-  if (paused) $("pause").click();
-  watch.cell = Number($("cell").value);
-  watch.sources.set(location.origin, { view: home.view });
-});
+$("station").addEventListener("input", showFleet);
+$("cell").addEventListener("change", () => choose(Number($("cell").value)));
+const linked = location.search.match(/^\?cell=(\d{1,10})$/)?.[1];
+if (linked && Number(linked) !== watch.cell) choose(Number(linked));
 
 for (;;) {
   const next = new Promise((resolve) => setTimeout(resolve, EVERY_MS));

@@ -14,6 +14,9 @@ export class Watch {
   fleet = null;
   /** For each admin URL: the last answer, whether the last call was answered, and what turns its clock into ours. */
   sources = new Map([[location.origin, {}]]);
+  /** The phones that were in mid-reply when a primary was last seen, and their wait in the last time with none. */
+  #led = { at: 0, names: [] };
+  #outage = { at: -Infinity, names: [] };
 
   /** What `restore` needs after a reload. Servers forget what they did before a restart, so the tab keeps it. */
   save() {
@@ -45,7 +48,17 @@ export class Watch {
     await Promise.all([...this.sources].map(ask));
     await Promise.all([...this.sources].filter(([, source]) => source.up === undefined).map(ask));
     this.fleet = [...this.sources.values()].find(({ up, view }) => up && view.fleet)?.view.fleet ?? this.fleet;
+    this.#timeOutage();
     return !denied;
+  }
+
+  /** No server times a wait while none leads. Another server must agree, since only this browser may be cut off. */
+  #timeOutage() {
+    if (this.primary) {
+      this.#led = { at: clock(), names: this.phones.filter(({ running }) => running).map(({ name }) => name) };
+    } else if (this.servers.some(({ standing }) => standing?.waiting_for)) {
+      this.#outage = { at: clock(), names: this.#led.names, wait: clock() - this.#led.at, fleet: this.fleet };
+    }
   }
 
   #take(source, view) {
@@ -114,7 +127,9 @@ export class Watch {
     for (const { name, wait, server, running } of this.merged("phones").filter(isRecent)) {
       if (!(running && deposed.some(({ name }) => name === server))) waits.set(name, Math.max(wait, waits.get(name) ?? 0));
     }
-    return [...waits].map(([name, wait]) => ({ name, wait, agreement: null, running: false, ...seated.get(name) }));
+    const stalled = new Set(isRecent(this.#outage) && this.#outage.fleet === this.fleet ? this.#outage.names : []);
+    for (const name of stalled) waits.set(name, Math.max(this.#outage.wait, waits.get(name) ?? 0));
+    return [...waits].map(([name, wait]) => ({ name, wait, agreement: null, running: !primary && stalled.has(name), ...seated.get(name) }));
   }
 
   /** The samples, events or phones of all servers, oldest first. */
