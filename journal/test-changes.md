@@ -46,7 +46,7 @@ and longest wait. `cohorts` lost 0.7% on `rush-hour`.
 
 So a ratio to `naive` on such a scenario is about 6% higher than it was, and that is no gain of `flow`.
 
-## From 6b1ba53 to c981712
+## From 6b1ba53 to 843374e
 
 Deleted tests were listed by name, and matched with what covers their fault now. Changes to the checkers, and to the tests of expiry, erasure, damage, doubt, the pool and engines, were read line by line.
 Renames, and the ports of the other tests of the data folder, were only sampled.
@@ -76,6 +76,8 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | fb63257, d67c994 | The independent check lets phones that cannot vouch wait for an absent server. | Phones that vouch earn no time, and silence is still required with two away. Planted records show most of the new rules failing. |
 | 7188bf6 | A storm no longer runs `drain --erase` on the last copy of a cell that is out of the fleet file. | The command has deleted such a copy since 05de740, and says that it deletes every session. The product was not changed, so an operator can still lose that text if the other disks were rolled back. |
 | 54e8cc4 | In a fleet of three, a train into a cell with two paused servers has its 5 s from their return. | A cell needs two running servers. Larger fleets keep the old limit. |
+| 8241895 | After a shaper's restart of over 7 s, a phone's 5 s to resume outlast the new shaper's first table. | They still end at its first token, and a cut of the radio was judged so already. |
+| e601084, 4f8904c | A takeover from disks alone counts as a recovery. Wrong dates also excuse a request that came just after the store's restore. | Both follow limits that the manual states. The planted bugs of `test_verdicts.py` and `test_chaos.py` are still caught. |
 | a82b749 | 25 tests of odd engines went, and a first hash no longer waits for a dead server. | Nearly all needed two releases at once. Saved text is still guarded, with any of the servers odd or wiped. |
 
 ### As strict
@@ -89,6 +91,9 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | c2a0880 | The loss of every standby has 12 running replies, and not 4. | The product passes with 4 too, but one planted bug then gets through. |
 | ac275f5 | The independent check lost its rolling upgrade. | Its excuse for unpadded acks went too. |
 | 65c4d05, 5e6d9a7, 0d70f2f | Tables for the wait's budget, the floor and the shared cache | The first keeps its figures, and the others follow new rules. |
+
+The excuse for wrong dates was wider than the manual, which said that it took an engine that is not deterministic. Scripted with a sound engine, a stale copy of 3 tokens replaced 45 that had been shown,
+on every disk, and the phone got `position_not_saved`. With right dates nothing was lost. The manual now says so. Letting the longer text win when the other is its prefix would bring back tails that no phone saw.
 
 d205c5a changed the bench: on 32 cores, its phones now run in 16 processes at most, and not 32. That gives the servers more time, so a comparison with 0.4.0 must use the same number for both.
 
