@@ -34,6 +34,7 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 | 20000000, 20000254, 20000408, 20000498 at d8f4d26 | The cell was served, in a doubt that a second absence prolonged, but its status named the first server. 40367e5 names the one that it waits for. |
 | 20000378 at d8f4d26 | A false alarm of the watch, which passes with that of 775f22a |
 | 20000720 at c2a0880 | A primary had lost the store and its standbys, but a spare still heard it, so nobody recovered the cell. After 2 s of that it now counts as lost. It does not step down, since the store may be down for all. |
+| 20001794 at ba75971 | A primary lost the store before its record named its doubt, so it could show nothing for 20 s. The same fix, cd3ec05, lets a standby go on. |
 | 20000924 at c2a0880 | [Two old copies met and counted as fresh](../lines-and-ranks.md#what-it-costs), so text stayed 10 s too long. The judge excused that after a recovery, and now also after a takeover that had only disks to go by. |
 | 20001138 at 1f78d02 | A stale text won under wrong dates, in an epoch that a restored store had lost. The judge excused that only if the restore came after the request, and now also if the store was still behind. |
 | 20000477 at d8f4d26 | [The record did not know the highest term in use](../lines-and-ranks.md#what-was-guessed-wrong), so a stale text won. |

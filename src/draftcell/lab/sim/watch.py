@@ -107,7 +107,7 @@ class Watch:
         return any(name in record.holders for record in records)
 
     def store_behind(self, cell: int) -> bool:
-        """It was restored, and has not been told of the cell's epoch since."""
+        """It was restored or has lost the record, and has not been told of the cell's epoch since."""
         written, stored = self._records.get(cell), self._cluster.store.values.get(cell)
         return written is not None and (not stored or msgspec.json.decode(stored, type=Record).epoch < written.epoch)
 
