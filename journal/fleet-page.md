@@ -3,7 +3,9 @@
 The page knew only its own server's cells. It stayed green while another cell was dark, and after 5.3 s with no primary it gave a rider's longest wait as 0.5 s.
 
 A server now answers `/fleet` with the overview that `draftcell status` prints, so causes are merged in one place. It surveys only while a page is open, all pages share the answer,
-and it averages at most 50 calls a second. With 270 stations the picture can therefore be 5.4 s old, plus the survey's own time. The cost at that size has not been measured.
+and it averages at most 50 calls a second. With 270 stations the picture can therefore be 5.4 s old, plus the survey's own time.
+Against 270 mock servers with TLS, a survey took 1.35 to 1.41 s, nearly all of it CPU, and gave 89 KB (three runs, at a load of 54 on 32 cores). That is a fifth of a core while a page is open.
+Each survey makes new connections. Keeping them was not tried, and the effect on that server's riders was not measured.
 
 Considered and not built:
 
