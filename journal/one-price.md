@@ -85,7 +85,7 @@ The passes of `engine/recovery/guard.py` still stand. They take their limits fro
 
 ## Late waits on `full-heirs`
 
-The cause is not established. With its servers and 3,600 phones on eight cores, the longest wait that is allowed 2 s was 2.23, 1.94 and 1.91 s at 6b1ba53, and 2.38, 2.47 and 1.88 s at b360652. The load generator ran 23 to 66 ms late at p99.
+[One cause is fixed](bugs/late-waits-among-full-heirs.md), and was not the prices. With its servers and 3,600 phones on eight cores, the longest wait that is allowed 2 s was 2.23, 1.94 and 1.91 s at 6b1ba53, and 2.38, 2.47 and 1.88 s at b360652. The load generator ran 23 to 66 ms late at p99.
 
 In an eighth-size simulation, waits are 1.53 s for as long as the server is dead, since admission lets the survivors spend half of the reserve. A helper that then pauses for 0.2 s gives 1.65 s. One that is cut off for 0.4 s
 gives the heir's cells 2.04 s. So the fleet has under half a second of slack, and more needs fewer seats.

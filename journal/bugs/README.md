@@ -20,7 +20,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | fixed | [the check of the promises](../promise-checks.md) |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
 | [One process admits more riders than it can serve](one-process-admits-too-many.md) | open | running `hub` with a single worker |
-| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | open | running `full-heirs` on real processes |
+| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | partly fixed | running `full-heirs` on real processes |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |

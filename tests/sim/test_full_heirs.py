@@ -1,4 +1,4 @@
-"""Servers that have inherited all that their verifiers can carry, with no lending."""
+"""Servers that have inherited all that their verifiers can carry."""
 
 import pytest
 from simulated import events, running, waits_for
@@ -27,6 +27,23 @@ def test_an_heir_keeps_that_room_from_new_sessions():
     sim.faults.inject("kill")
     sim.run_for(15)
     assert 40 <= sim.primary().node.resources.checked() < 48
+
+
+@pytest.mark.parametrize("waited_s", [0.6, 0.9, 1.2])
+def test_a_rider_who_replaces_its_link_keeps_its_place_in_a_full_fleet(waited_s):
+    sim = running(*crowds(60, 60, 60, 60), max_batch=4, fixed_ms=85, servers=4, lend=True)
+    sim.faults.inject("kill")
+    sim.run_for(7)
+    phone = next(rider.phone for rider in sim.riders.values() if rider.phone.cell == 3 and rider.phone.session.tokens)
+    session, links, shown = phone.session, phone.links, len(phone.session.tokens)
+    sim.run_until(lambda: len(session.tokens) > shown, 2, "a turn", step_s=0.01)
+    since, shown, line = session.advanced_at, len(session.tokens), links.primary
+    sim.run_for(waited_s)
+    links._dial_beside(line.url)
+    line.link.close()
+    sim.run_until(lambda: len(session.tokens) > shown, 5, "the next turn")
+    assert links.primary is not line
+    assert session.advanced_at - since < 1.7
 
 
 def test_after_a_power_cut_the_cells_spread_over_the_servers_that_are_up():

@@ -48,12 +48,19 @@ class Starts:
         self._served_at: dict[str, float] = {}  # by phone, as it last left a seat in mid-reply, which may be freed
 
     def prepare(self, seat: Seat, waited_s: float, resumes: bool, now: float) -> Start:
-        """Before the seat is vacated. A fault or a move earns a session more time for its first turn here."""
+        """Before the seat is vacated. A fault or a move earns a session more time for its first turn here.
+
+        A closed link need not be a fault, since a phone replaces one that it only doubts. So a phone that is back
+        within the 2 s keeps its place.
+        """
         expected = seat.lost_at is not None
         served_at = self._served_at.pop(seat.phone, -inf) if seat.session is None else -inf
         if now < served_at + PROMISED_WAIT_S:
             waited_s = 0.0  # no seat is freed so soon unless its phone leaves, so that wait was of its own making
-        if seat.session is not None or not waited_s:
+        unserved_s = now - float(self._scheduler.controller.served_at[seat.number])
+        if seat.interrupted and waited_s and unserved_s < PROMISED_WAIT_S:
+            waited_s, excused_s = unserved_s, None
+        elif seat.session is not None or not waited_s:
             excused_s = None if seat.running else 0.0
         else:
             excused_s = None if self._planned and expected else PROMISED_WAIT_S
