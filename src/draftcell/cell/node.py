@@ -271,7 +271,6 @@ class Node:
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
         if self._share is not None:
-            self.resources.stalls.cores_full = self._share.cost.terms.cores_full
             self._share.review(now, self.resources.sessions(), self.lender.hosted)
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)

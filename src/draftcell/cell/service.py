@@ -3,14 +3,13 @@
 from collections import deque
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
-from functools import partial
 from statistics import median
 from typing import TYPE_CHECKING
 
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import Load, Plight, machines_delay_s
+from draftcell.cell.handover.rule import Load, Plight
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine.lending.borrower import Borrower
@@ -220,20 +219,19 @@ class Service:
         wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
         disk_s, held_s = self._context.copy.stalled_s(now), self.primary.unconfirmed_s(now)
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
-        machines_s = partial(machines_delay_s, cores_full=stalls.cores_full)
         delays_s = {
-            "its process keeps stalling": machines_s(stalls.repeated_s),
+            "its process keeps stalling": stalls.repeated_s,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             "its verifier has become slow": wait_s / 2 * runner.slow,
-            "its disk has stalled": machines_s(min(disk_s, awake_s)),
-            "its standbys confirm its writes late": machines_s(min(held_s, awake_s)) * (held_s > 2 * disk_s),
+            "its disk has stalled": min(disk_s, awake_s),
+            "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
         }
         reason = max(delays_s, key=delays_s.__getitem__)
-        delay_s, lost_s = delays_s[reason], machines_s(stalls.lost_s)
-        if lost_s > delay_s:
+        delay_s = delays_s[reason]
+        if stalls.lost_s > delay_s:
             reason = "its process keeps stalling"
-        cost, lag_s = self._resources.cost, max(delay_s, lost_s)
+        cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping

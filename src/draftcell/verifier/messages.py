@@ -42,4 +42,3 @@ class Terms(Struct, frozen=True):
     room: int
     slow: bool
     patience_s: float
-    cores_full: bool  # of the server's own work

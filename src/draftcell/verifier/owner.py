@@ -20,8 +20,6 @@ LONGEST_LINGER_S = 0.01
 class Owner:
     """Owns the verifier's time, its measured cost, and the room that each worker has in its cache."""
 
-    cores_full = False  # which it only passes on
-
     def __init__(self, verifier: Verifier, clock: Clock, workers: int, on_batch: OnBatch | None = None) -> None:
         self._verifier = verifier
         self._clock = clock
@@ -70,7 +68,6 @@ class Owner:
             room=self._room(worker),
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,
-            cores_full=self.cores_full,
         )
 
     def _room(self, worker: int) -> int:

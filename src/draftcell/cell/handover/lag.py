@@ -40,7 +40,6 @@ class Stalls(Delays):
         super().__init__()
         self.woke_at = -inf  # from a pause or a jump of the clock, after which everything looks overdue
         self.late_s = self._last_late_s = 0.0  # by which its ticks usually run late, and by which the last one did
-        self.cores_full = False  # of its server's own work, which then explains a late tick, write or confirmation
         self._clock = clock
         self._due_at, self._cpu_s = inf, 0.0
 

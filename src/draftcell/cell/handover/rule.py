@@ -57,11 +57,6 @@ class Plight(NamedTuple):
     thin: bool = False  # its uplink takes about a second to carry the cell's resumes
 
 
-def machines_delay_s(delay_s: float, cores_full: bool) -> float:
-    """Processes that fill their server's cores delay each other, and would do so elsewhere. Only a stop then counts."""
-    return 0.0 if cores_full and delay_s <= TOO_LONG_S else delay_s
-
-
 def failing(own: Plight) -> bool:
     """One more such delay would leave no time for a move."""
     return max(own.wait_s, own.delay_s) + own.delay_s > TOO_LONG_S

@@ -28,11 +28,10 @@ from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
 from draftcell.server.station.admin import station_app
 from draftcell.server.station.brief import Brief
-from draftcell.server.station.cores import CoreUse
 from draftcell.server.station.erasures import SharedErasures
 from draftcell.server.station.life import Life
 from draftcell.server.station.peer_links import Caller, HeldLinks
-from draftcell.server.station.plan import count_fronts, usable_cores
+from draftcell.server.station.plan import count_fronts
 from draftcell.server.stopping import ask_for_time
 from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet
@@ -198,11 +197,8 @@ class Station:
 
     async def _watch(self) -> None:
         """Rounds are counted, and not time, so that a pause of the whole server ends no worker."""
-        cores = CoreUse(usable_cores())
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
-            pids = [front.pid for front in self.fronts] + [life.process.pid for life in self.lives]
-            self.owner.cores_full = cores.full(self._clock.time(), pids)
             for front in self.fronts:
                 front.read()  # which stands still while a front is silent, as the workers do
             for life in self.lives:
