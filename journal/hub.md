@@ -60,12 +60,27 @@ an inherited session waited 4.3 s, since refused newcomers counted for as much, 
 The station was waiting for a core, for 2.3 s in 5.5, behind 32 crowd processes and the host. With 16 that fell to 0.4 s, and goodput went from 65,151 to 73,502. The host was also quieter in the second run, so the two causes are not separated.
 Having the crowd nap for 1 ms gave 72,300 and saved it no CPU, and was not kept.
 
+## Two cores
+
+Held to two cores, a hub [is late, and its cells move](bugs/hub-on-two-cores.md). These runs took 17 s, with all riders joining in 6 s. The crowd ran up to 20 ms late at p99, and its shapers up to 60 ms. No change was kept.
+
+| Change | Tokens/s | Longest wait | Moves |
+| --- | --- | --- | --- |
+| None | 33,563; 27,616 | 1.67; 1.90 s | 7; 8 |
+| The front puts off full collections, which take up to 0.25 s, and sizes its table of files at its start | 39,828; 36,759 | 1.93; 2.26 s | 6; 14 |
+| That, and admission closes when ticks run 28 ms late, and not 50 | 41,539; 14,345 | 1.27; 1.33 s | 6; 0 |
+| While the server's own work fills its cores, no stall of under 1.5 s moves a cell | 30,605; 29,095; 25,192 | 3.22; 1.68; 2.08 s | 8; 0; 0 |
+
+I expected the last to mend it. But the moves had been spreading the load, and without them a worker went on admitting until its cells left as overfull.
+With that rule, the whole scenario, whose riders join in 15 s, gave 38,944 tokens/s with a longest wait of 1.80 s and two moves.
+Closing admission sooner is the most promising, and was the only change to keep the 2 s on a host that withheld half of the CPU (at 21 ms, with 3,603 tokens/s). Two runs are too few, and one of them lost over half of its goodput.
+
 ## What is still short
 
 - **`hub-lost`,** shortened, gave 53,301 and 52,778 tokens/s before its fault, against a goal of 65,000. Every rider resumed, within 3.1 and 2.4 s. Simulated, it gives 66,700 with workers and 74,100 in one process.
   Its riders have a turn each 120 ms, so a 30 ms slice probably costs them more than the hub's.
 - **Long prompts, or a tight cache.** On small random hubs in the simulator, workers mostly gave 90% or more of one process's goodput. With prompts of up to 1,000 tokens they gave 47% to 92%.
-  A worker's share follows its sessions, and so does not count the prefill that it has waiting. Of 44 such hubs with a fault each, one broke a promise, after a power cut, and did so in one process too.
+  This is [an open bug](bugs/workers-with-long-prompts.md). Of 44 such hubs with a fault each, one broke a promise, after a power cut, and did so in one process too.
 - **Two cores** gave 44,004 tokens/s with two workers, but [some waits were late](bugs/hub-on-two-cores.md).
 - **TLS** is tested on small hubs, and has not been measured at full size.
 - **CPU** is 60 µs a token, against a goal of 40. No work was done on the cost of a turn.

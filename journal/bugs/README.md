@@ -8,6 +8,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | open | measuring the hub |
+| [With long prompts, workers give less than one process](workers-with-long-prompts.md) | open | small random hubs in the simulator |
 | [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | partly fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | fixed | the review of 0.3.0 |

@@ -1,9 +1,23 @@
 # A full hub on two cores is late, and its cells move
 
-**How it shows.** `benchmarks/hub.py --server-cores 2` ran `hub` for 17 s, with all 8,000 riders joining in 6 s. It gave 44,004 tokens/s, but three waits passed 2 s, the longest 2.07 s, and cells were handed over seven times.
-As one process it gave 12,117, with 3,659 late waits. Before admission counted CPU, a longer run with workers had waits of 4.9 s.
+State: open
 
-**The likely cause.** Two workers, a front and the station share the two cores. A process counts time in which it was not run as its machine's lag, even when its own siblings took that time.
-So an idle standby looks better, though it will be as short of cores. This has not been confirmed.
+Found by: measuring the hub
 
-**Not fixed.** No test shows it, since the simulator's workers do not compete for cores. A full hub took 4.4 cores.
+## How it shows
+
+`benchmarks/hub.py --server-cores 2` ran `hub` for 17 s, with all 8,000 riders joining in 6 s. In three runs it gave 44,004, 33,563 and 27,616 tokens/s, the longest waits were 2.07, 1.67 and 1.90 s, and cells moved 7, 7 and 8 times.
+On a host that withheld about half of the CPU, waits reached 4.2 and 6.8 s. As one process it gave 12,117, with 3,659 late waits. A full hub takes 4.4 cores.
+
+## What causes it
+
+**The moves.** The server's own processes took 95% to 99% of its two cores. Each worker counted the others' time as its machine's lag, up to 0.77 s in 2 s, and saw writes take up to 1.06 s.
+So cells left "as its process keeps stalling" or "as its disk has stalled", and most came home about 7 s later.
+
+**The waits.** Stopping those moves [did not stop the late waits](../hub.md#two-cores). In the rush, single ticks ran up to 1.2 s late, and the worker itself computed for half of that.
+Admission opens again in each lull, so one worker grew until a round of its turns took 1.8 s. This looks like [the fault of one process](one-process-admits-too-many.md), which should be mended first.
+
+## The test
+
+`test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py` is expected to fail. Its two workers share one slow simulated core, riders wait 6.1 s, and cells move twice.
+Simulated workers count each other's CPU as their own, so it shows the overload, and not the mistaken lag.

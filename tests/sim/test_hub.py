@@ -55,3 +55,18 @@ def test_a_lost_hubs_cells_are_dealt_out_to_its_heirs():
     assert sorted(cluster.primary(cell).name for cell in range(4)) == ["s1", "s1", "s2", "s2"]
     cluster.end()
     assert assess(as_events(cluster.history()), scenario, "flow").held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hub-on-two-cores.md")
+def test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s():
+    scenario = hub([150, 150], 7, {"fixed_ms": 10}, {"reply_tokens": 1000})
+    report = simulate(scenario, ControlSettings(), hardware=Hardware(cores=2, call_s=40e-6))
+    assert report.held and not report.handovers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers-with-long-prompts.md")
+@pytest.mark.parametrize("scarce", [{"prefill_token_ms": 0.15, "cache_tokens": 200_000}, {"cache_tokens": 20_000}])
+def test_long_prompts_get_as_much_from_workers_as_from_one_process(scarce):
+    scenario = hub([60, 15, 3, 15], 10, CACHE | scarce, {"prompt_bytes": [500, 4000]})
+    alone, shared = (simulate(scenario, ControlSettings(), hardware=Hardware(cores=cores)) for cores in (1, 4))
+    assert shared.goodput_tokens_s > 0.93 * alone.goodput_tokens_s
