@@ -23,4 +23,7 @@ Taking the higher epoch and keeping the line was not built, as it would be a fou
 
 If the server returns during a power cut, no old line is running to meet it, and the replies come back for up to `retention_s`. By reasoning, the same holds if it was a paused primary, whose first write deposes the other.
 
-`tests/sim/test_forgotten_epoch.py` shows the fix, and the power cut.
+A reserve that was given up can also return with a forgotten epoch to a cell that does not need it. Its own record, which has the higher epoch, still counts on its copy, so it never drops it, and nobody calls it.
+The text stays on that disk until the cell next takes a census. Wiping a server that was given up, before it starts again, avoids that.
+
+`tests/sim/test_forgotten_epoch.py` shows the fix, the power cut and the reserve.

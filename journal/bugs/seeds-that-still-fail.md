@@ -16,6 +16,7 @@ A seed's run shifts with every change to the core, so none of those that are ope
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
+| 20002034 at 3a58298 | A disk still had text two minutes after its last use | [A reserve returned with a forgotten epoch](forgotten-epoch-brings-back-text.md#what-is-left). |
 | 3000060 at e9e9f17 | A resume was 0.18 s late | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md). |
 | 9201351, 9202027 at ffb7edf | The clock was a second or two ahead of the fleet's age | Each recovery begins in a second of its own, which is [paid back later](recoveries-age-sessions.md). These fleets had three in their first 5 s. c6dd04a does the same. Since 7ef7207 a recovery takes no second. |
 | 9202014 at ffb7edf | A wait of 2.08 s | Not traced |
