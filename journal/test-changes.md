@@ -46,7 +46,7 @@ and longest wait. `cohorts` lost 0.7% on `rush-hour`.
 
 So a ratio to `naive` on such a scenario is about 6% higher than it was, and that is no gain of `flow`.
 
-## From 6b1ba53 to 843374e
+## From 6b1ba53 to 240a58e
 
 Deleted tests were listed by name, and matched with what covers their fault now. Changes to the checkers, and to the tests of expiry, erasure, damage, doubt, the pool and engines, were read line by line.
 Renames, and the ports of the other tests of the data folder, were only sampled.
