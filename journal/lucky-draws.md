@@ -54,3 +54,17 @@ The warm standby still has its 5 s, since it usually needs less, and a cold one 
 Its text ranked as urgent, like one after a failover, and while such a text is prefilled the others get only the turns that are due. Twenty riders fell to 26 tokens/s together, and waited up to 1.25 s.
 A reply that began under this primary, and that replaces another in its phone's seat, is now prefilled like a new prompt. The longest wait is 0.69 to 0.98 s in 18 draws, against 1.03 to 1.22 s in 15.
 A phone that gives up its seat in between still gets an urgent prefill, since it looks like a rider who has come back. Its account limits that to a tenth of the verifier's time.
+
+## Two recoveries that end unevenly
+
+One test allows 0.8 s between the first and the last of eight verifiers to finish two shared recoveries. In the worst draw, a text was ready after 3.3 s, and its first turn then waited 0.6 s on its helper, behind loans that were only bids.
+
+| Option | The spread in 8 draws, in seconds | The last first turn |
+| --- | --- | --- |
+| 0.4.0 | 0.18 to 0.68 | 3.94 to 4.37 |
+| With one price | 0.41 to 1.20 | 3.30 to 3.90 |
+| A long queue gives away only texts that it has not begun | 0.41 to 0.88 | 3.30 to 3.86 |
+| Due turns pass bids on a helper | 0.18 to 1.02 | 3.01 to 3.89 |
+| **Both** | 0.18 to 0.64 | 3.01 to 3.50 |
+
+Six further draws, which played no part in the choice, gave 0.38 to 0.87 s. So one draw in 14 still fails that test, although every recovery ends sooner than in 0.4.0. I did not measure what either change does to goodput.

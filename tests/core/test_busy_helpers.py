@@ -1,13 +1,18 @@
 """A verifier that has more turns than time. The story is in journal/bugs/late-turns-on-a-busy-helper.md."""
 
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 from core.test_lending import REQUEST, Desk
+from msgspec.structs import replace
 
 from draftcell.control.estimates.forecast import Speed
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.text import Rank
 from draftcell.engine.recovery.bounds import hosting
+from draftcell.engine.recovery.hosts import _overflow
 from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan
 from draftcell.protocol.phone import Request
 
@@ -37,6 +42,20 @@ def test_a_new_primarys_turns_do_not_wait_behind_the_last_ones():
     taken = desk.lender.take_due(8, Space(desk.world.now, 8, 1000))
     assert [(each.server, each.cell) for each in taken] == [("s0", 1), ("s1", 0), ("s1", 0)]
     assert desk.sent == [Lent(0, (1 << 32) + 1, [], [])]
+
+
+def test_a_due_turn_goes_ahead_of_earlier_bids():
+    desk, bid = Desk(), borrow(0, 1, b"a")
+    desk.lender.borrowed("s0", replace(bid, bidding=True))
+    desk.lender.borrowed("s1", borrow(1, 1, b"b"))
+    assert [each.server for each in desk.lender.take_due(8, Space(desk.world.now, 8, 1000))] == ["s1", "s0"]
+
+
+def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
+    cold = np.array([[100] * 4, [100, 100, 100, 20]])
+    holdings = SimpleNamespace(staying=np.ones(2, bool), host=np.ones(4, int), whole=cold[0], cold=cold)
+    taken = _overflow(holdings, np.full(2, 100.0), np.ones(4, bool), np.arange(4.0), np.array([0.0, 320.0]), 0.1)
+    assert taken.tolist() == [False, False, True, False]
 
 
 def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():

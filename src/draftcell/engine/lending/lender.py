@@ -152,6 +152,7 @@ class Lender:
             due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s
             times = now + LONGEST_WAIT_S, due_at, due_at if borrow.bidding else due_at - RESERVE_S
             self._due.append(Guests(server, borrow.cell, borrow.serial, loans, *times))
+            self._due = deque(sorted(self._due, key=lambda group: group.wanted_at), MAX_SEATS)  # due turns pass bids
         else:
             self.offers.taken(server, borrow.cell, borrow.offered_at, len(loans))
             until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)

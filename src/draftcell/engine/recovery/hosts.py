@@ -149,14 +149,14 @@ def _in_time(holdings: Holdings, drawn: Flags, waits_s: Floats) -> Flags:
 def _overflow(
     holdings: Holdings, rates: Floats, waiting: Flags, deadlines: Floats, queued: Floats, slack_s: float
 ) -> Flags:
-    """Take the last texts out of each queue that outlasts the others.
+    """Take the last texts out of each queue that outlasts the others, unless their prefill has begun.
 
     The first division cannot foresee another cell's recovery on the same verifiers, or a rider who moves in.
     """
     taken, staying = np.zeros_like(waiting), holdings.staying
     level_s = queued[staying].sum() / max(rates[staying].sum(), 1)
     for row in np.flatnonzero(staying & (queued / rates > level_s + slack_s)).tolist():
-        columns: Ints = np.flatnonzero(waiting & (holdings.host == row))
+        columns: Ints = np.flatnonzero(waiting & (holdings.host == row) & (holdings.cold[row] >= holdings.whole))
         columns = columns[np.lexsort((-holdings.whole[columns], deadlines[columns]))[::-1]]
         columns = columns[holdings.cold[row, columns].cumsum() <= queued[row] - level_s * rates[row]]
         taken[columns] = True
