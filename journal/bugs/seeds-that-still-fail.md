@@ -23,6 +23,7 @@ A seed's run shifts with every change to the core, so none of those that are ope
 | 9202656 at ffb7edf | A phone had no share for 0.38 s | Not traced |
 | 10300242, just before a72ac28 | A resume in the fleet `third` was 0.14 s late | [A slow verifier was left only 4.2 s into the fault](slow-verifier-is-left-late.md#a-later-form). |
 | 20000793 at c2a0880 | A cell was not home after 30 s | It had 700 sessions, 120 ms batches and slow disks, so a move was expected to make phones wait 2.3 s, and was held. New sessions were refused for the move only after 22 s, once the home had room. The check's 30 s do not allow for that. |
+| 20002494 at 3a58298 | A wait of 2.20 s | The cell went home 5 s after leaving a slow verifier, which was still slow, and left again 1.9 s later. Why the home counted as fit was not traced. Its batches had a jitter of 0.5. |
 | 9300444 at 3c30dc4 | fair was broken at 19.775 s, a session of phone 3 in cell 3 had waited 2.497 s | Not traced |
 | 9300745 at 3c30dc4 | fair was broken at 28.657 s, admitted phone 1 in cell 1 had under 0.1% of the uplink for 0.341 s | Not traced |
 
