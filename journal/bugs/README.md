@@ -7,20 +7,18 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A short copy of a removed cell can pass for whole after a doubt](short-copy-of-a-removed-cell.md) | open | reading the code |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | open | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | open | small random hubs in the simulator |
-| [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | partly fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
-| [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
-| [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | fixed | the review of 0.3.0 |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | open | the authors of the Responses API and of the set of erasures |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
-| [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | fixed | [the check of the promises](../promise-checks.md) |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
 | [One process admits more riders than it can serve](one-process-admits-too-many.md) | open | running `hub` with a single worker |
+| [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | partly fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | partly fixed | running `full-heirs` on real processes |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
@@ -30,13 +28,16 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
 | [A drain made a rider wait for the last token of a reply](last-verdict-lost-in-a-handover.md) | partly fixed | the second tester of the budget |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
-| [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
+| [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | fixed | the review of 0.3.0 |
+| [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | fixed | [the check of the promises](../promise-checks.md) |
+| [The loss of a full helper can take over 2 s](loss-of-a-full-helper.md) | fixed | `benchmarks/random_fleets.py`, seed 8443 at 71c26b6 |
 | [Files that were overwritten in place killed a server before it had saved its memory](files-overwritten-in-place.md) | fixed | the tester of the operator's procedures |
 | [One bad byte made a server discard every session](one-bad-byte-costs-a-folder.md) | fixed | the fourth tester of the core |
 | [A program that read the data folder stopped expired text from being deleted](../frames.md) | fixed | the review of 0.4.0 |

@@ -259,3 +259,22 @@ def test_a_short_copy_expires_once_the_missing_server_has_no_better_or_is_given_
         power_cut(sim)
     sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 4, "the doubt to end")
     assert answer_to(sim, LONG) == "unknown_session"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/short-copy-of-a-removed-cell.md")
+def test_a_waiting_request_does_not_let_a_removed_cells_short_copy_pass_for_whole():
+    sim = running(1, 1, servers=4, retention_s=15)
+    fleet, wake = sim.fleet, shown_without(sim, "s2")
+    sim.reload(without_the_cell(fleet))
+    sim.run_for(20)
+    start = sim.faults.kill(sim.machines["s0"])
+    for name in ("s1", "s3"):
+        sim.faults.inject("wipe", sim.machines[name])()
+    sim.reload(fleet)
+    wake()
+    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+    Probe(sim).resume(LONG, 1)
+    sim.run_for(1)
+    start()
+    sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 4, "the doubt to end")
+    assert answer_to(sim, LONG) == "unknown_session"
