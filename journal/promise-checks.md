@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been eight checks. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been nine checks, and [the ninth](#the-ninth-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,78 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
+
+## The ninth check, of 0.5.0
+
+It ran [the independent check](../tests/independent/README.md) on six cores for 75 minutes, while main moved. The final source is that of 2a2b5b6. Runs 22 to 25 differ from it by 16 lines at most, in seating and lending.
+No run had a wrong, changed or lost token, but for the control that was meant to.
+
+| Rows | Verdict |
+| --- | --- |
+| P1 to P6, P8 to P12 | Held. Runs 7 and 26 had an engine that wavered 15,389 times. |
+| P7 | Held for end tokens and `max_tokens`. Stop strings were left out. |
+| P16, P18, P20 to P26 | Held. Clock jumps were left out, and so was what `status` says of damage. |
+| P17 | Held, for the first time with power cuts that dropped unsynced writes |
+| P27, P29 | Held. With 800 phones, all resumed within 1.06 s. |
+| P28 | No verdict. In run 2 a cell stopped for the 6 s of two pauses, but its wiped reserve was still catching up. |
+| P30 | **Broken** in run 2: a rider who [moved across a split](bugs/move-to-a-cell-that-is-cut-off.md) waited 8.4 s, until it healed. That is not fixed. Held for relays and other moves. |
+| P31 | **Broken** with caches, by 0.36 s in run 14 and 0.2 s in run 26. Held without: 800 phones resumed within 1.69 s. |
+| P32 | **Broken** in run 14: 14 waits, the first of 2.12 s, when a standby was cut off while [cold caches](bugs/cold-caches-after-a-power-cut.md) filled. Otherwise held, for up to 800 phones. |
+| P33 | **Broken** twice when the reserve went too, and fixed each time. Held in run 20. |
+| P34, P35, P37, P39 to P42, P44 | Held. Requests that harm an engine, slow uploads and a cell of 1,000 were left out. |
+| P36 | **Broken** in run 19: one wait of 2.05 s in [a return home](bugs/planned-moves-over-budget.md#what-is-left) |
+| P43 | **Broken** after old disks: in runs 10, 16 and 26, two phones had no share, for up to 0.49 s in those that were read, before a cell in doubt refused them |
+| P46 | **Broken** in doubt, and fixed by fce3de3. Held since. |
+| P47, P48, P74 | Held for a provider's tokens, in 98 tries. The fleet's own kinds of token and revocation were left out. |
+| P51, P53, P54 | Held for logs, the store, folders' modes, ack sizes and limits. Metrics, guesses and the cache were left out. |
+| P55 to P57, P66 to P68 | Held. In run 10, before 12df36c, a waiting request brought back an expired reply from the missing server, as the manual now allows. |
+| P61 to P63 | Held. Phones of 0.4.0, and gateway calls with a seed, wait for as long as the doubt lasts. That is beyond P31's 5 s, and the check allows it. |
+| P64 | Held for workers that were killed or stopped. A hub's late waits are under P31 and P32. |
+| P69, P70 | Held from 6b1ba53, with 300 phones, and with 150 beside a dead server |
+| P72, P75 | Held. About 500 streams of completions and responses came whole and on time. |
+| P13 to P15, P19, P38, P45, P49, P50, P52, P58 to P60, P65, P71, P73 | Not checked, but for the exit codes of `erase` and `upgrade` |
+
+### What it found
+
+- **A cell in doubt told one phone of another's session.** A resume of someone else's cleared session got `unknown_session`, and one of no session got `Refuse`. An id is a hash of the request, so that confirmed a guess at a prompt.
+- **Acks stopped for too long when every standby and the reserve were lost:** 1.35 s if they were killed, and after that fix 2.5 to 2.7 s if they were paused. f48a6c9 fixed the second.
+- **A slow starter costs phones of 0.4.0 time.** In run 26 all four servers started together after a power cut, but the cell began in doubt, and refused those phones for 1.6 s more. An earlier fault had left it in doubt too, so the cause is not certain.
+
+SIGKILL keeps unsynced writes. So runs 12, 13 and 27 preloaded a small library, which is not kept, that noted each file's length and each folder's names at every sync. A power cut then cut the folders back to those.
+The control ignored `fdatasync`, and the check reported 628 losses. Torn or reordered writes were not tried.
+
+### Its runs
+
+A run's number is its seed, except in `bench`. "Late" is the longest hold-up of the check's phones and of its wires, where 0 means under 100 ms. Runs 2, 4 and 5 overlapped and filled the cores. Other work took up to three quarters of them in runs 8 to 10.
+
+| Run | Commit | Layout | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1633b34 | `etcd` | 9 | Held | 174,815 | 247 / 0 |
+| 2 | 1633b34 | `network` | 29 | **Broken**: P30, and the stop under P28 | 1,323,553 | 961 / 0 |
+| 4 | 1633b34 | `hub` | 14 | Resumes up to 1 s late, against lags of 3 s | 492,678 | 817 / 290 |
+| 5 | before d04b0ce | `gateway` | 12 | **Broken**: P46. The check's callers crashed, and it had the mistakes of the next two runs. | 483,177 | 482 / 205 |
+| 6 | b360652 | `provider` | 5 | **Broken**: P46. The check also wrongly wanted `denied` for a withdrawn key, and shares for refused phones. | 131,864 | 401 / 0 |
+| 7 | b360652 | `wavering-few` | 12 | **Broken**: P46. The check mistimed two doubts in a row. | 89,749 | 129 / 155 |
+| 8 | b360652 | `hub` | 11 | **Broken**: P46. Late across three power cuts in 9 s, against lags of 7.7 s. | 721,236 | 600 / 306 |
+| 9 | b360652 | `bench faults` | 9 | Held, also by a second checker. Resumes within 2.27 s. | 5,401 a second | 26 at p99 |
+| 10 | b360652 | `expiry` | 10 | **Broken**: P43 and P46. Late across two power cuts in a row, and for one phone that flooded. | 403,650 | 307 / 311 |
+| 11 | 775f22a | `spares` | 7 | An upgrade held. **Broken**: P33, 2.28 s. | 335,080 | 470 / 164 |
+| 12 | 775f22a | `fast` | 12 | Held, with unsynced writes dropped | 258,968 | 0 / 156 |
+| 13 | 775f22a | `fast` | 2 | The control: lost tokens, as it should | 27,208 | 0 / 0 |
+| 14 | 775f22a | `small-hub` | 30 | **Broken**: P31 and P32. The check wrongly wanted service from one server of three, and a share for a stalled link. | 321,973 | 203 / 112 |
+| 15 | f73e501 | `spares` | 5 | **Broken**: P33, 3.25 s | 312,418 | 218 / 162 |
+| 16 | f73e501 | `gateway` | 10 | **Broken**: P43 | 348,331 | 202 / 125 |
+| 17 | f73e501 | `cache-network` | 21 | Held | 1,011,626 | 372 / 173 |
+| 18 | f73e501 | `reserve` | 20 | Held | 556,359 | 926 / 208 |
+| 19 | be221d9 | `full` | 16 | **Broken**: P36 | 110,826 | 289 / 0 |
+| 20 | 27c4901 | `spares` | 3 | Held | 176,464 | 474 / 142 |
+| 21 | 09e66a5 | `unshaped` | 7 | Held, with an upgrade | 472,590 | 0 / 126 |
+| 22 | 3a58298 | `provider` | 5 | Held | 89,772 | 297 / 0 |
+| 23 | 3a58298 | `small-hub` | 12 | One resume 0.04 s late after a power cut, against lags of 0.4 s | 190,692 | 552 / 105 |
+| 24 | 3a58298 | `gateway` | 9 | Held | 335,004 | 181 / 156 |
+| 25 | 7414173 | `bench faults` | 9 | Held, also by a second checker. Resumes within 1.69 s, and other waits 1.15 s. | 6,096 a second | 3 at p99 |
+| 26 | 2a2b5b6 | `wavering-few` | 7 | **Broken**: P31 and P43 | 68,494 | 0 / 158 |
+| 27 | 2a2b5b6 | `fast` | 5 | Held, with unsynced writes dropped | 118,561 | 0 / 0 |
 
 ## Verdicts
 

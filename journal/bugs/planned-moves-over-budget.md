@@ -53,6 +53,9 @@ Only one of the three was traced to that cause. Another had lending, and may pas
 Seed 9183 of `benchmarks/random_fleets.py`, with 300 ms batches, waited 2.18 s in a return home at f51281e, and 2.02 s before the ninth change. A text that a helper had checked took two batches of prefill at home, and its turn a third.
 That was not mended, but no move took over 2 s in that fleet at 84593db, on its own seed or on 40 others, so no test shows it.
 
+On real processes at be221d9, with 100 ms batches and no caches, one rider waited 2.05 s. Its cell returned to a server that had inherited another full cell 5 s before.
+That was seed 19 of the independent check's `full`, whose phones were on time. It was not traced, and no test shows it.
+
 No fleet is known that needs the ninth change, so only a table tests it, and its cost was not measured by itself.
 The rounds of other helpers are not in the budget. [Their turns take the slots of prefill](late-turns-on-a-busy-helper.md) instead.
 
