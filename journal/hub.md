@@ -69,11 +69,27 @@ Held to two cores, a hub [is late, and its cells move](bugs/hub-on-two-cores.md)
 | None | 33,563; 27,616 | 1.67; 1.90 s | 7; 8 |
 | The front puts off full collections, which take up to 0.25 s, and sizes its table of files at its start | 39,828; 36,759 | 1.93; 2.26 s | 6; 14 |
 | That, and admission closes when ticks run 28 ms late, and not 50 | 41,539; 14,345 | 1.27; 1.33 s | 6; 0 |
-| While the server's own work fills its cores, no stall of under 1.5 s moves a cell | 30,605; 29,095; 25,192 | 3.22; 1.68; 2.08 s | 8; 0; 0 |
+| While the server's own work fills its cores, no stall of under 1.5 s moves a cell (347045d) | 30,605; 29,095; 25,192 | 3.22; 1.68; 2.08 s | 8; 0; 0 |
 
 I expected the last to mend it. But the moves had been spreading the load, and without them a worker went on admitting until its cells left as overfull.
 With that rule, the whole scenario, whose riders join in 15 s, gave 38,944 tokens/s with a longest wait of 1.80 s and two moves.
 Closing admission sooner is the most promising, and was the only change to keep the 2 s on a host that withheld half of the CPU (at 21 ms, with 3,603 tokens/s). Two runs are too few, and one of them lost over half of its goodput.
+
+## The other scenarios, at full length
+
+These ran at 054fdfe on 32 virtual cores, except the first of `strong-station`, which ran shortly before. None alternated with 0.4.0.
+The host withheld much of the CPU in three of them. That part is for each run together with any that was timed with it.
+
+| Scenario | Goal | Tokens/s | Longest wait | Moves | Crowd late, p99 | CPU withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hub --secure` | 68,000 | 71,246 | 1.02 s | 0 | 41 ms | 0.2% |
+| The same | | 14,489 | 7.03 s, and 1,044 were late | 6 | 1,068 ms | 36% |
+| `hub` on two cores | 30,000 | 24,808 | 7.65 s, and 3,406 were late | 23 | 61 ms | 36% |
+| `strong-station` | 28,000 | 25,162; 26,554 | 0.87; 0.92 s | 0 | 3 ms | 0.1%; 0.2% |
+| `hub-lost`, before its fault | 65,000 | 35,909 | 1.87 s | 4, and 4 back | 60 ms | 22% |
+
+With TLS the hub took 67 µs a token and 1.6 GB, and refused 7,578 requests, though the slowest 5% got 5.1 tokens/s. `hub-lost` kept every promise, and every rider resumed within 2.75 s.
+The second row suggests that eight workers that are short of CPU fail as two do, but its crowd was far from punctual too.
 
 ## What is still short
 
@@ -82,7 +98,7 @@ Closing admission sooner is the most promising, and was the only change to keep 
 - **Long prompts, or a tight cache.** On small random hubs in the simulator, workers mostly gave 90% or more of one process's goodput. With prompts of up to 1,000 tokens they gave 47% to 92%.
   This is [an open bug](bugs/workers-with-long-prompts.md). Of 44 such hubs with a fault each, one broke a promise, after a power cut, and did so in one process too.
 - **Two cores** gave 44,004 tokens/s with two workers, but [some waits were late](bugs/hub-on-two-cores.md).
-- **TLS** is tested on small hubs, and has not been measured at full size.
+- **An identity provider's tokens** have not been measured on a full hub. Those of `--secure` come from the fleet's secret. **`strong-station`** is one cell, whose process fills its core.
 - **CPU** is 60 µs a token, against a goal of 40. No work was done on the cost of a turn.
 - **Plug-in engines** run as one process, since servers compare those by the text that one process holds.
 - The simulator's workers live and die together, and `chaos` draws none. The bench's disk and clock faults do not reach workers.

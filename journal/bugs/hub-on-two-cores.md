@@ -7,7 +7,7 @@ Found by: measuring the hub
 ## How it shows
 
 `benchmarks/hub.py --server-cores 2` ran `hub` for 17 s, with all 8,000 riders joining in 6 s. In three runs it gave 44,004, 33,563 and 27,616 tokens/s, the longest waits were 2.07, 1.67 and 1.90 s, and cells moved 7, 7 and 8 times.
-On a host that withheld about half of the CPU, waits reached 4.2 and 6.8 s. As one process it gave 12,117, with 3,659 late waits. A full hub takes 4.4 cores.
+On a host that withheld about half of the CPU, waits reached 4.2 and 6.8 s. With a third withheld, [the whole scenario](../hub.md#the-other-scenarios-at-full-length) had waits of 7.7 s, and of 7.0 s with TLS on all 32 cores. As one process it gave 12,117, with 3,659 late waits. A full hub takes 4.4 cores.
 
 ## What causes it
 
