@@ -24,9 +24,9 @@ No run had a wrong, changed or lost token, but for the control that was meant to
 | P17 | Held, for the first time with power cuts that dropped unsynced writes |
 | P27, P29 | Held. With 800 phones, all resumed within 1.06 s. |
 | P28 | No verdict. In run 2 a cell stopped for the 6 s of two pauses, but its wiped reserve was still catching up. |
-| P30 | **Broken** in run 2: a rider who [moved across a split](bugs/move-to-a-cell-that-is-cut-off.md) waited 8.4 s, until it healed. That is not fixed. Held for relays and other moves. |
-| P31 | **Broken** with caches, by 0.36 s in run 14 and 0.2 s in run 26. Held without: 800 phones resumed within 1.69 s. |
-| P32 | **Broken** in run 14: 14 waits, the first of 2.12 s, when a standby was cut off while [cold caches](bugs/cold-caches-after-a-power-cut.md) filled. Otherwise held, for up to 800 phones. |
+| P30 | **Broken** in run 2: a rider who [moved across a split](bugs/move-to-a-cell-that-is-cut-off.md) waited up to 8.45 s, until it healed. That is not fixed. Held for relays and other moves. |
+| P31 | **Broken** with caches, by up to 1.44 s in run 14, against lags of 0.34 s. In run 26 it was 0.2 s, against 0.16 s. Held without them, on free cores: 800 phones resumed within 1.69 s. |
+| P32 | **Broken** in run 14: 14 waits of up to 3.41 s, when a standby was cut off while [cold caches](bugs/cold-caches-after-a-power-cut.md) filled. Otherwise held, for up to 800 phones. |
 | P33 | **Broken** twice when the reserve went too, and fixed each time. Held in run 20. |
 | P34, P35, P37, P39 to P42, P44 | Held. Requests that harm an engine, slow uploads and a cell of 1,000 were left out. |
 | P36 | **Broken** in run 19: one wait of 2.05 s in [a return home](bugs/planned-moves-over-budget.md#what-is-left) |
@@ -39,7 +39,8 @@ No run had a wrong, changed or lost token, but for the control that was meant to
 | P64 | Held for workers that were killed or stopped. A hub's late waits are under P31 and P32. |
 | P69, P70 | Held from 6b1ba53, with 300 phones, and with 150 beside a dead server |
 | P72, P75 | Held. About 500 streams of completions and responses came whole and on time. |
-| P13 to P15, P19, P38, P45, P49, P50, P52, P58 to P60, P65, P71, P73 | Not checked, but for the exit codes of `erase` and `upgrade` |
+| P14, P71, P73 | Held in single cases: a cut stream, a restart of one member of etcd, and a less safe address. Large fleets and blackouts were left out. |
+| P13, P15, P19, P38, P45, P49, P50, P52, P58 to P60, P65 | Not checked, but for the exit codes of `erase` and `upgrade` |
 
 ### What it found
 
@@ -58,7 +59,7 @@ A run's number is its seed, except in `bench`. "Late" is the longest hold-up of 
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 1633b34 | `etcd` | 9 | Held | 174,815 | 247 / 0 |
 | 2 | 1633b34 | `network` | 29 | **Broken**: P30, and the stop under P28 | 1,323,553 | 961 / 0 |
-| 4 | 1633b34 | `hub` | 14 | Resumes up to 1 s late, against lags of 3 s | 492,678 | 817 / 290 |
+| 4 | 1633b34 | `hub` | 14 | Resumes up to 1.5 s late, against lags of over 3 s | 492,678 | 817 / 290 |
 | 5 | before d04b0ce | `gateway` | 12 | **Broken**: P46. The check's callers crashed, and it had the mistakes of the next two runs. | 483,177 | 482 / 205 |
 | 6 | b360652 | `provider` | 5 | **Broken**: P46. The check also wrongly wanted `denied` for a withdrawn key, and shares for refused phones. | 131,864 | 401 / 0 |
 | 7 | b360652 | `wavering-few` | 12 | **Broken**: P46. The check mistimed two doubts in a row. | 89,749 | 129 / 155 |
@@ -69,7 +70,7 @@ A run's number is its seed, except in `bench`. "Late" is the longest hold-up of 
 | 12 | 775f22a | `fast` | 12 | Held, with unsynced writes dropped | 258,968 | 0 / 156 |
 | 13 | 775f22a | `fast` | 2 | The control: lost tokens, as it should | 27,208 | 0 / 0 |
 | 14 | 775f22a | `small-hub` | 30 | **Broken**: P31 and P32. The check wrongly wanted service from one server of three, and a share for a stalled link. | 321,973 | 203 / 112 |
-| 15 | f73e501 | `spares` | 5 | **Broken**: P33, 3.25 s | 312,418 | 218 / 162 |
+| 15 | f73e501 | `spares` | 5 | **Broken**: P33, 3.42 s | 312,418 | 218 / 162 |
 | 16 | f73e501 | `gateway` | 10 | **Broken**: P43 | 348,331 | 202 / 125 |
 | 17 | f73e501 | `cache-network` | 21 | Held | 1,011,626 | 372 / 173 |
 | 18 | f73e501 | `reserve` | 20 | Held | 556,359 | 926 / 208 |
@@ -82,6 +83,9 @@ A run's number is its seed, except in `bench`. "Late" is the longest hold-up of 
 | 25 | 7414173 | `bench faults` | 9 | Held, also by a second checker. Resumes within 1.69 s, and other waits 1.15 s. | 6,096 a second | 3 at p99 |
 | 26 | 2a2b5b6 | `wavering-few` | 7 | **Broken**: P31 and P43 | 68,494 | 0 / 158 |
 | 27 | 2a2b5b6 | `fast` | 5 | Held, with unsynced writes dropped | 118,561 | 0 / 0 |
+| 28 | 2a2b5b6 | `expiry` | 3 | Held | 400,703 | 0 / 0 |
+| 29 | 2a2b5b6 | Ten single cases of earlier bugs | | Nine held. One, of a damaged header, failed to run. | | Not measured |
+| 30 | 2a2b5b6 | `small-hub` | 4 | One resume 0.19 s late after a power cut, against lags of 0.28 s | 80,445 | 156 / 0 |
 
 ## Verdicts
 
