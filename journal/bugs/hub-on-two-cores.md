@@ -21,3 +21,5 @@ Admission opens again in each lull, so one worker grew until a round of its turn
 
 `test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py` is expected to fail. Its two workers share one slow simulated core, riders wait 6.1 s, and cells move twice.
 Simulated workers count each other's CPU as their own, so it shows the overload, and not the mistaken lag.
+
+The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).
