@@ -32,6 +32,9 @@ With SmolLM2-360M, `openai-agents` 0.30 and `ai` 6.0 each ran a tool, whole and 
 - The Agents SDK sets no length, and raises if a response reaches one. So this route's default is 1,024 tokens, and not 256.
 - That model is too weak for the SDKs' default settings. Under `auto` it made up a time, or ran to its limit. Under `required` it repeated its call until the limit, unless parallel calls were off. After a tool's result it gave no text.
   So the test with nothing changed but the URL and the model uses a cell that recites its reply.
+- SmolLM2-1.7B is strong enough. With only the URL and the model changed, the Agents SDK ran a tool and answered from its result for three questions of four.
+  For the fourth the model began its call with `<tool_response>`, where the reader ends the text, so the answer was empty. The grammar now forbids a stray marker at the start, and that question gets its call too.
+  The model also does that for "Hello", which now calls the tool for a made-up station, where it gave nothing before.
 - The `openai` SDK raises only for an event with a nested `error`, though its own type for that event is flat. The event has both.
 
 Streamed from the stand-in, in single runs at a load of about 54, a response of 60 tokens to a 16 kB prompt took 1.95 s, and a chat completion 1.91. With 200 at once, of 40 tokens, the medians were 4.6 and 5.3 s.

@@ -149,6 +149,13 @@ def test_a_least_count_that_a_repeated_key_could_meet_is_refused_by_name():
     assert takes(one_more, '{"a": 1, "b": 2}') and not takes(one_more, '{"a": 1, "a": 2}')
 
 
+def test_a_reply_that_may_call_cannot_begin_with_a_marker_that_would_leave_it_empty():
+    grammar = tool_grammar([Tool("status")])
+    call = '<tool_call>\n{"name": "status", "arguments": {}}\n</tool_call>'
+    assert all(takes(grammar, text) for text in ("", "<3\nGood day.", call, f"\n{call}", f"Wait. {call}"))
+    assert not any(takes(grammar, text) for text in ("<tool_response>", "\n</tool_call>", f"<tool_response>{call}"))
+
+
 def test_a_model_that_has_seen_calls_and_may_make_none_is_held_to_words(tiny):
     call = {"id": "a", "function": {"name": "fares", "arguments": "{}"}}
     chat = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "a", "content": "2.80"}]

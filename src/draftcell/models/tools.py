@@ -32,6 +32,8 @@ If you need a function, answer only with a call like this:
 </tool_call>
 Its result comes in <tool_response> tags. Then answer the user in plain words."""
 
+# Text ends at a stray marker, so one at its start would leave nothing. A model that begins one meant to call.
+_TEXT_RULE = r"TEXT: /(?s:.*)/ & ~/\s*<(\/tool_|tool_[^c])(?s:.*)/"
 # With one way to space JSON, a model cannot fill its reply with blanks, and no argument can contain CLOSE.
 _SPACING = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
 # With one way to spell a key, a further property cannot pass for a named one, as "\u0061" could for "a".
@@ -92,7 +94,7 @@ def tool_grammar(
     elif answer is not None:
         rules = [f'start: answer | "{OPEN}" calls', f"answer: {_json_rule(answer, strict=True)}"]
     else:
-        rules = ["start: TEXT | lead calls", r"TEXT: /(.|\n)*/", f'lead[lazy]: TEXT "{OPEN}"']
+        rules = ["start: TEXT | lead calls", _TEXT_RULE, f'lead[lazy]: TEXT "{OPEN}"']
     rules.append(f'calls: call ("\\n{OPEN}" call)*' if parallel else "calls: call")
     choices = " | ".join(f"{_json(_head(tool.name))} tool{number}" for number, tool in enumerate(tools))
     rules.append(f"call: ({choices}) {_json(CLOSE)}")

@@ -33,6 +33,9 @@ function argumentsOf({ parameters }) {
   return closable && !OPEN_ENDED.some((key) => key in schema) ? { ...schema, additionalProperties: false } : schema;
 }
 
+// Text ends at a stray marker, so one at its start would leave nothing. A model that begins one meant to call.
+const TEXT_RULE = String.raw`TEXT: /(?s:.*)/ & ~/\s*<(\/tool_|tool_[^c])(?s:.*)/`;
+
 export const jsonGrammar = (schema) => `start: ${jsonRule(schema, true)}\n`;
 
 /** Unless a call is `required`, the reply may be text, or JSON that matches the `schema`. */
@@ -40,7 +43,7 @@ export function toolGrammar(tools, { required, parallel, schema }) {
   const rules = [];
   if (required) rules.push(`start: "${OPEN}" calls`);
   else if (schema) rules.push(`start: answer | "${OPEN}" calls`, `answer: ${jsonRule(schema, true)}`);
-  else rules.push("start: TEXT | lead calls", "TEXT: /(.|\\n)*/", `lead[lazy]: TEXT "${OPEN}"`);
+  else rules.push("start: TEXT | lead calls", TEXT_RULE, `lead[lazy]: TEXT "${OPEN}"`);
   const choices = tools.map(({ name }, number) => `${spaced(headOf(name))} tool${number}`);
   rules.push(
     parallel ? `calls: call ("\\n${OPEN}" call)*` : "calls: call",
