@@ -41,13 +41,15 @@ class Fleet:
         """With a site disk, server 0 is the first cell's home, and server 1 the disk."""
         return self.site and cell == 0
 
-    def anchored(self, cell, places):
-        return not self.sited(cell) or places & {0, 1} or self.broken("no-site")
+    def anchored(self, term, seats):
+        """A term is bound to the site by its record, and not by the fleet file."""
+        return not term.sited or any(seat.server.at < 2 for seat in seats) or self.broken("list-off-site")
 
     def enough(self, term, places):
-        if self.sited(term.cell) and places >= ({0} if self.broken("home-alone") else {0, 1}):
+        if term.sited and places >= ({0} if self.broken("home-alone") else {0, 1}):
             return True
-        return self.anchored(term.cell, places) and len(places) >= max(2, len(term.listed) - 1)
+        anchored = not term.sited or places & {0, 1} or self.broken("write-off-site")
+        return anchored and len(places) >= max(2, len(term.listed) - 1)
 
     def commits(self, term):
         return self.enough(term, {seat.server.at for seat in self.running(term.listed)})
@@ -196,7 +198,7 @@ class Fleet:
             if seat.whole or key in keys:
                 put(theirs, key, row)
         seat.doubt, seat.cleared = term.lead.doubt, term.lead.cleared if seat.whole else term.lead.cleared & keys
-        theirs.cleared = seat.cleared
+        theirs.cleared, theirs.sited = seat.cleared, term.sited
         self.hear(seat.server, term.server.erasures), self.sweep(seat.server, term.cell)
 
     def write(self, term, reach=ALL):
@@ -212,7 +214,10 @@ class Fleet:
 
     def seat(self, term, server):
         seat = Thing(term=term, server=server, whole=False, doubt=True, cleared=frozenset(), first=set(term.active))
+        before = server.seats[term.cell]  # its process is the same for as long as it has had one
+        seat.process, seat.barred = (before.process, before.barred) if before else (self.unique(), frozenset())
         server.seats[term.cell], server.folders[term.cell].promised = seat, term.epoch
+        server.folders[term.cell].sited = term.sited
         return seat
 
     def swap(self, term, listed):
@@ -224,7 +229,12 @@ class Fleet:
     def may_swap(self, term):
         here = self.running(term.listed)
         sure = term.server.sure[term.cell] and self.store.records[term.cell] == (term.epoch, term.listed)
-        return (sure or len(here) == len(term.listed) > 1) and self.anchored(term.cell, {s.server.at for s in here})
+        if not (sure or self.commits(term)):
+            return False
+        if not sure and not self.broken("unbarred"):  # the store may have lost the claim of one that does not confirm
+            for seat in here:
+                seat.barred |= {each for each in term.listed if each not in here}
+        return self.anchored(term, here)
 
     def begin(self, cell, servers, listed, old=(), store=True):
         """A takeover by the `old` seats, or else a recovery. The first of the servers leads."""
@@ -234,6 +244,7 @@ class Fleet:
         term = Thing(
             cell=cell, epoch=epoch, server=servers[0], folder=servers[0].folders[cell], confirmed=False, listed=()
         )
+        term.sited = old[0].term.sited if old else self.sited(cell) and any(server.at < 2 for server in servers)
         term.recovered = old[0].term.recovered if old else epoch
         term.active, term.seated, term.heard = set(), {}, self.store.erasures if store else frozenset()
         term.line, term.since = (

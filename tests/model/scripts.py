@@ -18,6 +18,7 @@ HOLES = {
     "undated-epoch": "recover 0 0 2 1; takeover 0 0; takeover 0 0; ask 1; token 1; old_store 0; old_disks "
     "2 0; recover 0 1 0; seconds 4; reopen 1 0; ask 1; token 1",
     "no-margin": "seconds 1; takeover 0 1; ask 1; token 1; enlist 0 0 0; seconds 3",
+    "unbarred": "backup; claim 0 1; old_store -1; enlist 0 0 3; unlist 0 0 2; inherit 0 1 0",
     "move-relayed": "move 1; ask 1; move 1; ask 1; old_disks 7 0; recover 0 1 3; recover 1 0; ask 1; "
     "token 1; arrive 0 0",
 }
@@ -30,6 +31,7 @@ OPENINGS = [
     "ask 1; token 1; erase 1 0 4; move 1; ask 1 0 8",
     "ask 0; token 0; move 0; ask 0 0 31 31 1; token 0 0 12 1; old_disks 8 0; recover 1 3 2; ask 0; token 0; arrive 1 1",
     "enlist 0 0 3; takeover 0 2; site_alone; ask 1; token 1; ask 1 1",
+    "site_off; start 3; enlist 0 0 0; enlist 0 0 1; ask 1; token 1; site_on 0; ask 1; token 1; site_alone",
     "takeover 0 1; ask 1; token 1; enlist 0 1 3; old_disks 4 0; enlist 0 1 2; ask 1 1",
 ]
 

@@ -132,8 +132,28 @@ class World(Fleet):
             filled and self.fill(term)
 
     def site_alone(self):
-        if self.site and self.servers[0].up and self.servers[1].up:
+        """By the later of their two records, so that emptied folders begin nothing."""
+        named = max((server.folders[0] for server in self.servers[:2]), key=lambda folder: folder.promised).sited
+        if self.site and self.servers[0].up and self.servers[1].up and (named or self.broken("site-unrecorded")):
             self.fill(self.begin(0, self.servers[:2], 1, store=False))
+
+    def site_off(self):
+        """An operator gives up both of the site's machines, and empties them before they start again."""
+        if self.site and len(others := [each for each in self.ring(0, 2) if each.at > 1]) == len(self.servers) - 2 > 1:
+            for folders, _ in self.backups:
+                folders[:2] = self.backups[0][0][:2]
+            self.stop(3), self.old_disks(3, 0), self.flying.clear()
+            term = self.begin(0, others, 2)
+            term.lead.doubt = False
+            self.void(term), self.fill(term), self.see("a site was declared off")
+
+    def site_on(self, which):
+        """A record names the site once it lists both of its machines."""
+        term = self.term(0, which)
+        both = term and {seat.server.at for seat in self.running(term.listed)} >= {0, 1}
+        if self.site and both and not term.sited and self.may_swap(term):
+            term.sited = term.folder.sited = True
+            self.swap(term, term.listed), self.write(term), self.see("a site was named again")
 
     def takeover(self, cell, first, silent=None, filled=True):
         listed = self.running(self.store.records[cell][1])
@@ -143,9 +163,31 @@ class World(Fleet):
             return seat.whole or (self.broken("standby-leads") if seat is seats[0] else self.broken("standby-seconds"))
 
         servers = [seat.server for seat in filter(counts, seats)][:2]
-        if len(servers) == 2 and servers[0].sure[cell] and self.anchored(cell, {server.at for server in servers}):
-            term = self.begin(cell, servers, 1, [server.seats[cell] for server in servers])
+        old = [server.seats[cell] for server in servers]
+        if len(old) == 2 and servers[0].sure[cell] and self.anchored(old[0].term, old):
+            term = self.begin(cell, servers, 1, old)
             filled and self.fill(term)
+
+    def claim(self, cell, at):
+        """The first half of a takeover: a standby wins the store, and has yet to merge another's copy."""
+        (epoch, listed), seat = self.store.records[cell], (server := self.server(at)).seats[cell]
+        if seat in listed[1:] and seat.whole and server.sure[cell] and not (self.sited(cell) and server.at == 1):
+            claimed = server.seats[cell] = copy(seat)
+            claimed.won = Thing(seat=seat, listed=listed, epoch=epoch + 1)
+            self.store.records = self.store.records | {cell: (epoch + 1, ())}
+
+    def inherit(self, cell, at, silent=None):
+        """The second half. The processes that it lists follow it, whatever the store has held since."""
+        at = self.server(at).at
+        if (lead := self.server(at).seats[cell]) and (won := vars(lead).pop("won", None)):
+            seats = [each.server.seats[cell] for each in won.listed if each.server.at not in (at, silent)]
+            processes = {each.process for each in won.listed}
+            seats = [s for s in seats if s and s.process in processes and s.server.folders[cell].promised < won.epoch]
+            if any(s.whole and won.seat not in s.barred and self.anchored(lead.term, [lead, s]) for s in seats):
+                servers = [lead.server, *(each.server for each in seats)]
+                term = self.begin(cell, servers, len(seats), [lead, *seats], store=False)
+                term.listed += tuple(each for each in won.listed if each.server not in servers)
+                self.fill(term), self.see("a takeover merged long after its claim")
 
     def enlist(self, cell, which, at, filled=True):
         term, server = self.term(cell, which), self.server(at)
@@ -162,7 +204,7 @@ class World(Fleet):
             seats = [
                 seat for seat in self.running(term.listed) if seat is term.lead or seat.server is not self.server(at)
             ]
-            if len(seats) > 1 and self.anchored(cell, {seat.server.at for seat in seats}):
+            if len(seats) > 1 and self.anchored(term, seats):
                 self.write(term), self.swap(term, seats)
 
     def greet(self, cell, which, at):
