@@ -75,9 +75,9 @@ class RealFleet:
         urls = [self.settings.phone_url(server) for server in self.settings.servers]
         return Client(urls, self.credentials.issue("phone", phone), tls=self.tls, **options)
 
-    def run(self, *arguments):
-        command = [*DRAFTCELL, *map(str, arguments), "--fleet", self.file]
-        return subprocess.run(command, capture_output=True, text=True, timeout=90)
+    def run(self, *arguments, file=None, within_s=90):
+        command = [*DRAFTCELL, *map(str, arguments), "--fleet", file or self.file]
+        return subprocess.run(command, capture_output=True, text=True, timeout=within_s)
 
     def http(self, name, path, method="GET", audience="admin", headers=None):
         """The status code and the text."""

@@ -1,6 +1,7 @@
-"""The fleet file, which names the servers, the cells and the record store. Every process reads the same one."""
+"""The fleet file, which names the servers, the cells and the record store."""
 
 import re
+from functools import partial
 from ipaddress import IPv6Address
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
@@ -200,22 +201,31 @@ class CellSettings(Table, frozen=True, kw_only=True):
         return self.station or self.home
 
 
-class Fleet(Table, frozen=True, kw_only=True):
+class OwnSettings(Table, frozen=True, kw_only=True):
+    """A machine's credentials, and its way to the record store. These never leave it."""
+
+    secret_file: FileName | None = None
+    other_secret_files: tuple[FileName, ...] = ()  # accepted but not signed with, during a rotation
+    # Gains: no certificates; without TLS, phones whose links were all cut resumed in 0.93 s, not 1.65 s. Off since
+    # prompts and tokens would be readable. Turn it on only on an encrypted network. See journal/figures-0.2.0.md.
+    plaintext: bool = False  # whether a server may listen beyond loopback without TLS
+    tls: TlsSettings | None = None
+    records: RecordSettings = RecordSettings()
+
+
+Own = TypeVar("Own", bound=OwnSettings)
+
+
+class Fleet(OwnSettings, frozen=True, kw_only=True):
+    edition: str = ""  # that these settings are, or that they are an edit of
     servers: Annotated[tuple[ServerSettings, ...], Meta(min_length=2)]
     cells: tuple[CellSettings, ...]
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
     lend: bool = True
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
-    secret_file: FileName | None = None
-    other_secret_files: tuple[FileName, ...] = ()  # accepted but not signed with, during a rotation
     riders: RiderSettings | None = None
     revoked: tuple[str, ...] = ()  # names whose tokens are refused
-    # Gains: no certificates; without TLS, phones whose links were all cut resumed in 0.93 s, not 1.65 s. Off since
-    # prompts and tokens would be readable. Turn it on only on an encrypted network. See journal/figures-0.2.0.md.
-    plaintext: bool = False  # whether a server may listen beyond loopback without TLS
     origins: tuple[Origin, ...] | None = None  # of the web pages that may be phones
-    tls: TlsSettings | None = None
-    records: RecordSettings = RecordSettings()
     model: ModelSettings = ModelSettings()
     control: ControlSettings = ControlSettings()
     prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
@@ -277,7 +287,11 @@ class Fleet(Table, frozen=True, kw_only=True):
         """
         names = [server.name for server in self.servers]
         home = names.index(cell.home)
-        return (names[home:] + names[:home])[: self.standbys + 6]
+        return (names[home:] + names[:home])[: self.most_candidates]
+
+    @property
+    def most_candidates(self) -> int:
+        return self.standbys + 6
 
     def neighbours(self, name: str) -> list[str]:
         """The servers that may lend to this one: the two before it in the file, and the two after."""
@@ -305,32 +319,35 @@ def cell_urls(fleet: Fleet, cell: int) -> list[str]:
 
 
 def load_fleet(path: Path) -> Fleet:
-    """Read a fleet file. The paths in it count from its folder, and come back absolute."""
-    fleet = read_toml(path, Fleet)
-    folder = path.absolute().parent
+    return placed(read_toml(path, Fleet), path)
 
-    def placed(name: str | None) -> str | None:
-        return name and str(folder / name)
 
-    def placed_tls(tls: TlsSettings | None) -> TlsSettings | None:
-        return tls and TlsSettings(ca=placed(tls.ca), cert=placed(tls.cert), key=placed(tls.key))
-
-    records = replace(fleet.records, sqlite=placed(fleet.records.sqlite), tls=placed_tls(fleet.records.tls))
-    records = replace(records, password_file=placed(records.password_file))
-    others = tuple(map(placed, fleet.other_secret_files))
+def placed(fleet: Fleet, file: Path) -> Fleet:
+    """The paths in a fleet file count from its folder, and come back absolute."""
+    at = partial(_beside, file)
     if (riders := fleet.riders) is not None:
-        riders = replace(riders, jwks=riders.jwks if riders.is_url else placed(riders.jwks), ca=placed(riders.ca))
+        riders = replace(riders, jwks=riders.jwks if riders.is_url else at(riders.jwks), ca=at(riders.ca))
     return replace(
-        fleet,
+        placed_own(fleet, file),
         riders=riders,
-        publish={name: placed(file) for name, file in fleet.publish.items()},
-        secret_file=placed(fleet.secret_file),
-        other_secret_files=others,
-        tls=placed_tls(fleet.tls),
-        records=records,
-        model=replace(fleet.model, replies=placed(fleet.model.replies)),
-        corpus=placed(fleet.corpus),
+        publish={name: at(path) for name, path in fleet.publish.items()},
+        model=replace(fleet.model, replies=at(fleet.model.replies)),
+        corpus=at(fleet.corpus),
     )
+
+
+def placed_own(own: Own, file: Path) -> Own:
+    def placed_tls(tls: TlsSettings | None) -> TlsSettings | None:
+        return tls and TlsSettings(ca=at(tls.ca), cert=at(tls.cert), key=at(tls.key))
+
+    at, store = partial(_beside, file), own.records
+    store = replace(store, sqlite=at(store.sqlite), tls=placed_tls(store.tls), password_file=at(store.password_file))
+    others, tls = tuple(map(at, own.other_secret_files)), placed_tls(own.tls)
+    return replace(own, secret_file=at(own.secret_file), other_secret_files=others, tls=tls, records=store)
+
+
+def _beside(file: Path, name: str | None) -> str | None:
+    return name and str(file.absolute().parent / name)
 
 
 def save_fleet(path: Path, fleet: Fleet) -> None:

@@ -24,8 +24,11 @@ LISTS = (kinds.ListType, kinds.VarTupleType, kinds.SetType, kinds.FrozenSetType)
 
 
 def read_toml(path: Path, kind: type[T]) -> T:
+    return converted(_parse(path), kind, path)
+
+
+def converted(document: dict[str, Any], kind: type[T], path: Path | str) -> T:
     """A `Meta(description=...)` on a field replaces the generated words for what it allows."""
-    document = _parse(path)
     try:
         for key, value in _leaves(document, []):
             if _out_of_range(value):

@@ -8,10 +8,11 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AdminClient
-from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import Fleet, ServerSettings, load_fleet
+from draftcell.net.admin_client import AdminClient, answering
+from draftcell.net.groups import stranded
+from draftcell.settings import Fleet, ServerSettings
 
 LOOK_EVERY_S = 0.1
 
@@ -45,17 +46,14 @@ def drain(
     """
     if undo and erase:
         raise UserError("--erase cannot go with --undo")
-    settings = load_fleet(fleet)
+    settings = current_fleet(fleet)
     sys.exit(asyncio.run(_drain(settings, named_server(settings, server), undo, erase, timeout_s)))
 
 
 async def _stranded(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> int | None:
-    """A cell that would be left without a standby. It would call back a server that was said to be safe to stop."""
-    holders = {cell.id: names for cell in fleet.cells if server.name in (names := fleet.candidates(cell))}
-    others = {name for names in holders.values() for name in names} - {server.name}
-    answers = await admin.statuses(named_server(fleet, name) for name in others)
-    willing = {name for name, answer in answers.items() if isinstance(answer, ServerStatus) and not answer.draining}
-    return next((cell for cell, names in holders.items() if len(willing.intersection(names)) < 2), None)
+    near = {name for names in map(fleet.candidates, fleet.cells) if server.name in names for name in names}
+    answers = await admin.statuses(named_server(fleet, name) for name in near - {server.name})
+    return stranded(fleet, answering(answers), [server.name])
 
 
 async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, erase: bool, timeout_s: float) -> int:

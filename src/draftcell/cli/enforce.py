@@ -8,11 +8,12 @@ from pathlib import Path
 
 import uvloop
 
+from draftcell.editions.current import fleet_in_force
 from draftcell.enforcer.gateway import Gateway
 from draftcell.enforcer.listener import ControlListener, shaped_cell
 from draftcell.errors import UserError
 from draftcell.net.process import prepare, stop_signal
-from draftcell.settings import CellSettings, Fleet, load_fleet
+from draftcell.settings import CellSettings, Fleet
 from draftcell.uplink.control_port import ControlPort
 
 log = logging.getLogger(__name__)
@@ -42,14 +43,14 @@ def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = Non
 
 
 async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
-    listener = ControlListener(fleet := load_fleet(path), cell)
+    listener = ControlListener(fleet := await fleet_in_force(path), cell)
     gateway = Gateway(listener.settings, device, _phone_ports(fleet, listener.settings))
 
     async def reload_at(hangup: asyncio.Event) -> None:
         while await hangup.wait():
             hangup.clear()
             try:
-                fleet = load_fleet(path)
+                fleet = await fleet_in_force(path)
                 settings = shaped_cell(fleet, cell)
                 if settings.shaper != listener.settings.shaper:
                     raise UserError(f"shaper: it is now {settings.shaper}, so start this process again")

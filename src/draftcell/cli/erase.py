@@ -10,13 +10,14 @@ import time
 import msgspec
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AbsentError, AdminClient, AdminError
 from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, StoreError
 from draftcell.sessions.erasures import owner, writes
-from draftcell.settings import Fleet, ServerSettings, load_fleet
+from draftcell.settings import Fleet, ServerSettings
 
 RETRY_S = 0.5
 ONLY_ABSENT = 3
@@ -45,7 +46,7 @@ def erase(phone: str, /, *, id: str | None = None, fleet: FleetFile = LOCAL_FLEE
         raise UserError("PHONE: give the name that is in the rider's tokens")
     if id is not None and not re.match(ERASURE_ID, id):
         raise UserError("--id: give the 16 characters that the unfinished run printed")
-    settings, erasure = load_fleet(fleet), Erasure(phone, id or f"{secrets.randbits(63):016x}")
+    settings, erasure = current_fleet(fleet), Erasure(phone, id or f"{secrets.randbits(63):016x}")
     sys.exit(asyncio.run(_erase(settings, erasure, time.monotonic() + timeout_s)))
 
 

@@ -11,6 +11,7 @@ from draftcell.settings import Fleet, ServerSettings
 LOCAL_FLEET = Path("draftcell-data/fleet.toml")
 
 FleetFile = Annotated[Path, Parameter(help="The fleet file. The default is where `draftcell up` writes it.")]
+Names = Annotated[list[str] | None, Parameter(consume_multiple=True, negative=())]
 Seconds = Annotated[float, Parameter(validator=validators.Number(gt=0, lte=86_400))]
 
 

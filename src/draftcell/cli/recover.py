@@ -4,24 +4,22 @@ import asyncio
 import sys
 import time
 from collections.abc import Iterable
-from typing import Annotated
 from urllib.parse import urlencode
 
-from cyclopts import Parameter
-
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.net.overview import overview
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import CellSettings, Fleet, load_fleet
+from draftcell.settings import CellSettings, Fleet
 
 LOOK_EVERY_S = 0.2
 
 
 def recover(
     *cells: int,
-    without: Annotated[list[str] | None, Parameter(consume_multiple=True, negative=())] = None,
+    without: Names = None,
     fleet: FleetFile = LOCAL_FLEET,
     timeout_s: Seconds = 30.0,
 ) -> None:
@@ -42,7 +40,7 @@ def recover(
     timeout_s
         How long to wait for the cells to be served.
     """
-    settings = load_fleet(fleet)
+    settings = current_fleet(fleet)
     known = {cell.id: cell for cell in settings.cells}
     if unknown := [cell for cell in cells if cell not in known]:
         raise UserError(f"{fleet}: cells: there is no cell {unknown[0]}")

@@ -4,19 +4,20 @@ import asyncio
 import sys
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, named_server
+from draftcell.editions.current import current_fleet
 from draftcell.net.admin_client import AdminClient, AdminError, ExpiredError
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import Fleet, ServerSettings, load_fleet
+from draftcell.settings import Fleet, ServerSettings
 
 RELOAD_WITHIN_S = 300.0  # a large corpus is indexed first
 AT_ONCE = 8  # with a new password, each logs in to every member of etcd, which hashes slowly
 
 
 def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
-    """Make servers read their fleet files, secrets, certificates and corpus again.
+    """Make servers read their own files again: the fleet file, secrets, certificates, corpus and files for phones.
 
-    Exits with 1 if any did not; those keep their old settings. Each server reads the copy on its own machine, so put
-    the new file there first.
+    Exits with 1 if any did not; those keep their old settings. Each server reads the copies on its own machine, so put
+    the new files there first. For an edit of the settings, use `draftcell apply`.
 
     Examples: `draftcell reload --fleet fleet.toml`, `draftcell reload north south --fleet fleet.toml`
 
@@ -25,31 +26,32 @@ def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
     servers
         Their names. The default is every server.
     """
-    settings = load_fleet(fleet)
+    settings = current_fleet(fleet)
     chosen = [named_server(settings, name) for name in dict.fromkeys(servers)] or list(settings.servers)
-    done = asyncio.run(_reload(settings, chosen))
+    answers = asyncio.run(reload_all(settings, chosen))
+    for name, answer in answers.items():
+        if isinstance(answer, AdminError):
+            print(answer, file=sys.stderr)
+        elif answer.postponed:
+            print(f"{name}: {answer.postponed}")
+    done = sum(isinstance(answer, ServerStatus) for answer in answers.values())
     print(f"{done} of {len(chosen)} servers reloaded")
     sys.exit(0 if done == len(chosen) else 1)
 
 
-async def _reload(fleet: Fleet, servers: list[ServerSettings]) -> int:
-    async def call(server: ServerSettings) -> ServerStatus:
+async def reload_all(fleet: Fleet, servers: list[ServerSettings]) -> dict[str, ServerStatus | AdminError]:
+    async def ask(server: ServerSettings) -> ServerStatus | AdminError:
         try:
-            return await admin.call("POST", server, "/reload", RELOAD_WITHIN_S)
-        except ExpiredError:  # which only a reload can mend
-            return await lenient.call("POST", server, "/reload", RELOAD_WITHIN_S)
-
-    async def ask(server: ServerSettings) -> bool:
-        try:
+            client = admin
+            try:
+                await admin.status(server)  # so that a silent server is not waited for as a busy one is
+            except ExpiredError:  # which only a reload can mend
+                client = lenient
             async with turns:
-                postponed = (await call(server)).postponed
-            if postponed:
-                print(f"{server.name}: {postponed}")
+                return await client.call("POST", server, "/reload", RELOAD_WITHIN_S)
         except AdminError as error:
-            print(error, file=sys.stderr)
-            return False
-        return True
+            return error
 
     turns = asyncio.Semaphore(AT_ONCE)
     async with AdminClient(fleet) as admin, AdminClient(fleet, expired=True) as lenient:
-        return sum(await asyncio.gather(*map(ask, servers)))
+        return dict(zip((each.name for each in servers), await asyncio.gather(*map(ask, servers)), strict=True))

@@ -9,7 +9,7 @@ from cyclopts import Parameter, validators
 from draftcell.errors import UserError
 from draftcell.net.process import prepare
 from draftcell.protocol.workers import MOST_WORKERS
-from draftcell.server.process import Launch
+from draftcell.server.site import Launch
 from draftcell.server.start import run_server
 
 
@@ -32,7 +32,7 @@ def serve(
     Parameters
     ----------
     fleet
-        The fleet file.
+        The fleet file. Once `draftcell apply` has been used, it needs only the record store and the credentials.
     name
         This server's name in it.
     data

@@ -9,10 +9,11 @@ from cyclopts import Parameter
 from rich.console import Console
 from rich.table import Column, Table
 
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.editions.current import current_fleet
 from draftcell.net.admin_client import STATUS_WITHIN_S, AdminClient
 from draftcell.net.overview import Overview, overview
-from draftcell.settings import Fleet, load_fleet
+from draftcell.settings import Fleet
 
 PIPED_COLUMNS = 400  # so that a row stays on one line for grep
 NOT_ALL_BACK = 3
@@ -20,7 +21,7 @@ NOT_ALL_BACK = 3
 
 def status(
     *,
-    without: Annotated[list[str] | None, Parameter(consume_multiple=True, negative=())] = None,
+    without: Names = None,
     fleet: FleetFile = LOCAL_FLEET,
     json: Annotated[bool, Parameter(negative=())] = False,
     timeout_s: Seconds = STATUS_WITHIN_S,
@@ -40,7 +41,7 @@ def status(
     timeout_s
         How long each server has to answer.
     """
-    settings = load_fleet(fleet)
+    settings = current_fleet(fleet)
     excused = {named_server(settings, name).name for name in without or []}
     seen = asyncio.run(_look(settings, timeout_s))
     if json:

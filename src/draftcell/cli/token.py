@@ -3,10 +3,10 @@
 from pathlib import Path
 from typing import Literal
 
+from draftcell.editions import edition
 from draftcell.errors import UserError
 from draftcell.net.credentials import DAY_S, MOST_DAYS, USUAL_DAYS, Credentials
 from draftcell.protocol.limits import MAX_NAME_CHARS
-from draftcell.settings import load_fleet
 
 
 def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Path, days: float = USUAL_DAYS) -> None:
@@ -27,7 +27,7 @@ def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Pat
     days
         How long the token is good for.
     """
-    secret_file = load_fleet(fleet).secret_file
+    secret_file = edition.FleetFile(fleet).own.secret_file
     if secret_file is None:
         raise UserError(f"{fleet}: secret_file: missing, so no token is needed; `draftcell secret FILE` makes one")
     if not names or not all(0 < len(name) <= MAX_NAME_CHARS and name.isprintable() for name in names):

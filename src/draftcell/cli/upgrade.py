@@ -3,25 +3,23 @@
 import asyncio
 import sys
 import time
-from typing import Annotated
 from urllib.parse import urlencode
 
-from cyclopts import Parameter
-
 from draftcell import __version__
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient
 from draftcell.net.overview import overview
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import Fleet, load_fleet
+from draftcell.settings import Fleet
 
 LOOK_EVERY_S = 0.2
 
 
 def upgrade(
     *,
-    without: Annotated[list[str] | None, Parameter(consume_multiple=True, negative=())] = None,
+    without: Names = None,
     fleet: FleetFile = LOCAL_FLEET,
     timeout_s: Seconds = 300.0,
 ) -> None:
@@ -39,7 +37,7 @@ def upgrade(
     timeout_s
         How long to wait.
     """
-    settings = load_fleet(fleet)
+    settings = current_fleet(fleet)
     dead = {named_server(settings, name).name for name in without or []}
     if left := asyncio.run(_see_through(settings, dead, time.monotonic() + timeout_s)):
         sys.exit(f"the upgrade is not over: {left}")

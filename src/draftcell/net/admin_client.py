@@ -2,8 +2,9 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager
+from http import HTTPStatus
 from typing import Self
 
 import aiohttp
@@ -34,8 +35,16 @@ class AbsentError(AdminError):
     """A server cannot be reached, or says nothing."""
 
 
+class RefusedError(AdminError):
+    """A server took the caller's token, and says why it will not do that."""
+
+
 class ExpiredError(AdminError):
     """A server's certificate, or one of its authorities, has expired."""
+
+
+def answering(answers: Mapping[str, ServerStatus | AdminError]) -> dict[str, ServerStatus]:
+    return {name: answer for name, answer in answers.items() if isinstance(answer, ServerStatus)}
 
 
 class AdminClient:
@@ -75,7 +84,8 @@ class AdminClient:
             ):
                 if response.status >= 300:
                     text = " ".join((await response.content.read(SHOWN_CHARS)).decode(errors="replace").split())
-                    raise AdminError(f"{server.name}: {text or response.reason}")
+                    kind = RefusedError if response.status == HTTPStatus.CONFLICT else AdminError
+                    raise kind(f"{server.name}: {text or response.reason}")
                 yield response
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             code = getattr(getattr(error, "certificate_error", None), "verify_code", None)
@@ -87,10 +97,10 @@ class AdminClient:
         return await self.call("GET", server, "/status", within_s)
 
     async def call(
-        self, method: str, server: ServerSettings, path: str, within_s: float = COMMAND_WITHIN_S
+        self, method: str, server: ServerSettings, path: str, within_s: float = COMMAND_WITHIN_S, body: bytes = b""
     ) -> ServerStatus:
         """Every command is answered with the status that follows it."""
-        async with self.request(method, server, path, within_s) as response:
+        async with self.request(method, server, path, within_s, body or None) as response:
             return msgspec.json.decode(await response.read(), type=ServerStatus)
 
     async def statuses(

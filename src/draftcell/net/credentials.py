@@ -3,6 +3,7 @@
 A phone's may also come from the operator's identity provider, whose keys are tried for no other audience.
 """
 
+import hmac
 import ipaddress
 import math
 import socket
@@ -45,6 +46,10 @@ class Credentials:
 
     def accepts_tokens_of(self, other: "Credentials") -> bool:
         return not self._secrets or next(iter(other._secrets), None) in self._secrets
+
+    def derived(self) -> list[bytes]:
+        """A key from each secret, for what is kept in the record store."""
+        return [hmac.digest(digest, b"record store", "sha256") for digest in self._secrets or [b""]]
 
     def issue(self, audience: Audience, subject: str, valid_s: float = USUAL_DAYS * DAY_S) -> str:
         if not self._secrets:

@@ -43,6 +43,8 @@ class ServerView(Struct):
     leads: list[int] = []
     stands_by: list[int] = []
     concerns: list[Concern] = []  # worst first
+    release: str = ""
+    edition: str = ""
 
 
 class Overview(Struct):
@@ -91,7 +93,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
         view.note = f"waiting for {lead.waiting_for}"
     elif lead.missing:
         view.missing, view.waiting_sessions = lead.missing, lead.waiting_sessions
-        view.state = view.note = f"serving in doubt without {_some(lead.missing)}, {lead.waiting_sessions:,} waiting"
+        view.state = view.note = f"serving in doubt without {some(lead.missing)}, {lead.waiting_sessions:,} waiting"
     elif len(lead.standbys) < wanted_standbys:
         view.state = view.note = f"serving with {len(lead.standbys)} of {wanted_standbys} standbys"
     elif view.primary != settings.home:
@@ -127,18 +129,18 @@ def _causes(cells: list[CellView], servers: list[ServerView]) -> Iterator[str]:
         counted = concern.cause == "standbys" or (concern.cause == "waiting" and concern.cell not in served)
         if not (counted or concern.text.startswith(echoes)):
             told[concern.text].append(name)
-    yield from (f"no answer from {_some(names)}: {why}" for why, names in down.items())
+    yield from (f"no answer from {some(names)}: {why}" for why, names in down.items())
     for why, ids in dark.items():
-        where = f"on {_some(told.pop(why))}, " if why in told else ""
-        subject = f"cells {_some(ids)} are" if ids[1:] else f"cell {ids[0]} is"
+        where = f"on {some(told.pop(why))}, " if why in told else ""
+        subject = f"cells {some(ids)} are" if ids[1:] else f"cell {ids[0]} is"
         yield f"{subject} not served: {where}{why}"
-    yield from (f"on {_some(names)}: {text}" for text, names in told.items())
+    yield from (f"on {some(names)}: {text}" for text, names in told.items())
     for server in (server for server in servers if server.draining or (server.catching_up and not dark)):
         busy["drained" if server.drained else "draining" if server.draining else "catching up"].append(server.name)
-    yield from (f"{_some(names)}: {state}" for state, names in busy.items())
+    yield from (f"{some(names)}: {state}" for state, names in busy.items())
 
 
-def _some(names: Sequence[str]) -> str:
+def some(names: Sequence[str]) -> str:
     return ", ".join(names[:MOST_NAMED]) + (f" and {len(names) - MOST_NAMED} more" if names[MOST_NAMED:] else "")
 
 
@@ -147,6 +149,6 @@ def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
         return ServerView(name, up=False, problem=str(answer).removeprefix(f"{name}: "))
     leads = [cell.cell for cell in answer.cells if cell.role == "primary"]
     stands_by = [cell.cell for cell in answer.cells if cell.role == "standby"]
-    drained = answer.draining and not answer.helping and all(cell.role == "spare" for cell in answer.cells)
     behind = any(cell.role == "catching up" for cell in answer.cells)
-    return ServerView(name, True, answer.problem, answer.draining, drained, behind, leads, stands_by, answer.concerns)
+    state = answer.problem, answer.draining, answer.drained, behind
+    return ServerView(name, True, *state, leads, stands_by, answer.concerns, answer.release, answer.edition)

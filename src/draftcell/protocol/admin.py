@@ -79,6 +79,11 @@ class ServerStatus(Struct):
     postponed: str = ""  # in the answer to a reload: what it will apply only later
     helping: bool = False  # other servers' sessions depend on its cache or its links, so a drain is not over
     release: str = UNNAMED_RELEASE
+    edition: str = ""  # of its settings, once `draftcell apply` has been used
+
+    @property
+    def drained(self) -> bool:
+        return self.draining and not self.helping and all(cell.role == "spare" for cell in self.cells)
 
 
 class Erasure(Struct, forbid_unknown_fields=True):

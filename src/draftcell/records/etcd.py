@@ -16,8 +16,10 @@ from draftcell.records.etcd_connections import Connections
 from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
+    EDITION,
     ERASURE_SUMS,
     LINEAGE,
+    RESTART,
     SERVERS,
     TRY_FOR_S,
     Identity,
@@ -32,6 +34,7 @@ from draftcell.textfile import read_text
 ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8
 CELLS_A_CALL = 100  # etcd takes 128 steps in a transaction
 NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
+NAMES |= {EDITION: "settings", RESTART: "restart"}
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
 
@@ -114,6 +117,10 @@ class EtcdStore(Store):
         sums = reply.responses[-1].response_range.value() or b""
         readings = [_reading(reply, at)._replace(erasure_sums=sums) for at in range(1, len(reads) - 1)]
         return readings + (await self.look_at(rest, expected) if rest else [])
+
+    async def mark(self, cell: int) -> object:
+        reads = [*self._reads(), {"request_range": {"key": self._key(cell), "keys_only": True}}]
+        return _reading((await self._call({"success": reads}, None, _deadline()))[0])
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""

@@ -8,6 +8,7 @@ from draftcell.settings import RecordSettings
 ANSWER_WITHIN_S = 2.0
 TRY_FOR_S = 1.8  # a store gives up a little early, so that it can say why
 LINEAGE, SERVERS, ERASURE_SUMS = -1, -2, -3  # kept beside the cells' records, in the place of a cell's id
+EDITION, RESTART = -10, -11  # the fleet's settings, and the progress of `draftcell restart`
 
 
 class StoreError(Exception):
@@ -46,6 +47,10 @@ class Store(Protocol):
         return (await self.look_at([cell], expected))[0]
 
     async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]: ...
+
+    async def mark(self, cell: int) -> object:
+        """Something that changes whenever the value does, and may be far smaller."""
+        return await self.look(cell)
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will.

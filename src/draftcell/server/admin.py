@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
 from importlib.resources import files
@@ -24,6 +24,7 @@ from draftcell.protocol.admin import Erasure
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server import purges
 from draftcell.server.admin_access import READERS, Access
+from draftcell.server.keeper import Obey, Order
 from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
 from draftcell.server.metrics.survey import Survey
@@ -46,7 +47,8 @@ _encoder = msgspec.json.Encoder()
 
 
 class Admin:
-    def __init__(self, node: Node, access: Access, survey: Survey, front_pid: int) -> None:
+    def __init__(self, node: Node, access: Access, survey: Survey, obey: Obey, front_pid: int) -> None:
+        self._obey = obey
         self._survey = survey
         self._node = node
         self._access = access
@@ -69,9 +71,12 @@ class Admin:
 
         return self._access.guard(handler, "admin")
 
-    async def reload(self, reload: Callable[[], Awaitable[str]], request: web.Request) -> web.Response:
-        postponed = await reload()
-        return _json(msgspec.structs.replace(self._node.status(), postponed=postponed))
+    async def settings(self, request: web.Request) -> web.Response:
+        return web.Response(text=await self._obey("settings", b""), content_type="application/json")
+
+    async def order(self, order: Order, request: web.Request) -> web.Response:
+        postponed = await self._obey(order, await request.read())
+        return await self.status(request, postponed)
 
     async def discard(self, request: web.Request) -> web.Response:
         await purges.discard(self._node)
@@ -84,8 +89,9 @@ class Admin:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
         return _json(await self._eraser.erase(erasure))
 
-    async def status(self, request: web.Request) -> web.Response:
-        return _json(self._node.status())
+    async def status(self, request: web.Request, postponed: str = "") -> web.Response:
+        edition = self._node.resources.fleet.edition
+        return _json(msgspec.structs.replace(self._node.status(), postponed=postponed, edition=edition))
 
     async def health(self, request: web.Request) -> web.Response:
         """Open to all, as probes carry no token. Only those who have one are told the reason."""
@@ -145,11 +151,9 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
         await runner.cleanup()
 
 
-def admin_app(
-    node: Node, credentials: Credentials, reload: Callable[[], Awaitable[str]], front_pid: int
-) -> web.Application:
+def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) -> web.Application:
     access = Access(credentials, node)
-    admin, app = Admin(node, access, Survey(node, credentials), front_pid), web.Application()
+    admin, app = Admin(node, access, Survey(node, credentials), obey, front_pid), web.Application()
     app.cleanup_ctx.append(admin.recording)
     app.on_response_prepare.append(access.add_headers)
     app.add_routes(
@@ -168,7 +172,10 @@ def admin_app(
             web.delete("/drain", admin.command(lambda _: node.undrain())),
             web.post("/erase", access.guard(admin.erase, "admin")),
             web.delete("/sessions", access.guard(admin.discard, "admin")),
-            web.post("/reload", access.guard(partial(admin.reload, reload), "admin", "reload")),
+            web.post("/reload", access.guard(partial(admin.order, "reload"), "admin", "reload")),
+            web.post("/restart", access.guard(partial(admin.order, "restart"), "admin")),
+            web.get("/settings", access.guard(admin.settings, "admin")),
+            web.post("/settings/check", access.guard(partial(admin.order, "check"), "admin")),
         ]
     )
     return app

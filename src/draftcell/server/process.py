@@ -3,14 +3,11 @@
 import asyncio
 import contextlib
 import gc
-import os
 import secrets
 import signal
 import sys
-from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple
 
 from draftcell.cell.node import Node
@@ -23,12 +20,9 @@ from draftcell.history import History
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import files_for_phones
 from draftcell.net.clock import RealClock
-from draftcell.net.credentials import is_loopback
-from draftcell.net.security import Security
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.net.wheel import Wheel
 from draftcell.ports import Acceptor, Dialled, ErasureFile, Network, Receiver
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_store
@@ -36,51 +30,23 @@ from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.candidates_file import former_candidates
-from draftcell.server.corpus import CorpusLoader, glance
-from draftcell.server.directory import check_file
+from draftcell.server.corpus import CorpusLoader
 from draftcell.server.front.port import PhonePort, attach
-from draftcell.server.front.wire import Options
 from draftcell.server.host import HostChecks
+from draftcell.server.keeper import Keeper, Obey
 from draftcell.server.peer_access import PeerAccess
-from draftcell.server.provider import Provider
-from draftcell.server.reload import Publisher, Reloader, most_padding
+from draftcell.server.reload import Publisher, Reloader
+from draftcell.server.signals import Signals
+from draftcell.server.site import Site
 from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.server.unstamped import check_sessions
-from draftcell.settings import Fleet, check_addresses, load_fleet
-from draftcell.streams import finish_log
+from draftcell.settings import Fleet
 
 CLOCK_SLOT_S = 0.00005
 COLLECT_EVERY_S = 300.0
 DIAL_WITHIN_S = 2.0
 PLACED_WITHIN_S = 3.0
-
-
-@dataclass(frozen=True)
-class Launch:
-    fleet_file: Path
-    name: str
-    data: Path
-    listen: str | None = None
-    history: Path | None = None
-    via: dict[str, str] = field(default_factory=dict)  # peer's name to host:port
-    workers: int | None = None
-
-
-class Site:
-    """What every process of a server reads from the fleet file and the files that it names."""
-
-    def __init__(self, launch: Launch, fleet: Fleet, security: Security) -> None:
-        self.launch, self.fleet, self.security = launch, fleet, security
-        (self.server,) = [server for server in fleet.servers if server.name == launch.name]
-        self.host = launch.listen or self.server.host
-        self.provider = Provider(launch.name, security.credentials.riders, launch.data)
-        self.provider.start(fleet.riders)
-
-    def phone_options(self, fleet: Fleet) -> Options:
-        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(self.fleet)
-        access = fleet.tls, fleet.origins, fleet.secret_file is not None
-        return Options(self.host, self.server.port, most_bytes, *access, fleet.download_mbit_s)
 
 
 class Holdings(NamedTuple):
@@ -105,41 +71,23 @@ class Detour:
         return self._network.dial(self._urls.get(url, url), receiver)
 
 
-def checked_site(launch: Launch) -> Site:
-    fleet = load_fleet(launch.fleet_file)
-    server = fleet.server(launch.name)
-    if server is None:
-        names = ", ".join(server.name for server in fleet.servers)
-        raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
-    if not fleet.records.etcd and Path(fleet.records.sqlite).resolve().is_relative_to(launch.data.resolve()):
-        raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
-    if fleet.corpus:
-        glance(fleet.corpus)
-    for path in fleet.publish.values():
-        check_file(Path(path))
-    check_addresses(fleet)
-    host, security = launch.listen or server.host, Security(fleet)
-    security.credentials.check_listening(host)
-    if not (fleet.tls or fleet.plaintext or is_loopback(host)):
-        raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
-    return Site(launch, fleet, security)
-
-
-async def run_alone(site: Site, signals: asyncio.Queue[signal.Signals]) -> None:
+async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
     """A server with no workers."""
-    launch, fleet, ending = site.launch, site.fleet, asyncio.Event()
+    launch, fleet = site.launch, site.fleet
     async with contextlib.AsyncExitStack() as stack:
         clock = Wheel(CLOCK_SLOT_S)
         phones = PhonePort(clock, site.phone_options)
         stack.push_async_callback(phones.close)
         trial = TrialRecord(launch.data)
-        held = await _take_holdings(site, trial, clock, stack, ending)
+        held = await _take_holdings(site, trial, clock, stack, signals)
         node = start_node(site, clock, held, stack, batch_recorder(site, held.verifier))
         node.compare_engines(trial.agreement)
         texts = files_for_phones(fleet.model.name, held.verifier.text)  # before it has a cell to stall
         reloader = follow_files(site, node, held.store, phones, stack)
-        app = admin_app(node, site.security.credentials, reloader.reload, phones.pid)
-        catch(signals, signal.SIGTERM)  # since it may lead a cell from here on
+        checks = node.host_concerns
+        node.host_concerns = lambda: (*checks(), *keeper.concerns())
+        app = admin_app(node, site.security.credentials, keeper.obey, phones.pid)
+        signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
         await listen_for_peers(site, node.accept_peer, stack)
         await until_placed(node)
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
@@ -147,17 +95,13 @@ async def run_alone(site: Site, signals: asyncio.Queue[signal.Signals]) -> None:
         await phones.listen(node.resources.fleet)
         await phones.publish(node.resources.fleet, texts)
         reloader.open_directory()
+        stack.callback(keeper.follow(site, held.store, reloader.reload).cancel)
         with listening_on(site.host):  # last, since whoever is told that it serves must find the phones' port open
             await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(site.server))
         tune_interpreter()
-        catch(signals, signal.SIGINT)
-        await until_stopped(node, reloader, held.binding, ending, signals)
-
-
-def catch(signals: asyncio.Queue[signal.Signals], number: signal.Signals) -> None:
-    """They wait there until the start is over."""
-    asyncio.get_running_loop().add_signal_handler(number, signals.put_nowait, number)
+        signals.catch(signal.SIGINT)
+        await until_stopped(node, keeper.obey, held.binding, signals)
 
 
 async def listen_for_peers(site: Site, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
@@ -173,7 +117,7 @@ def follow_files(site: Site, node: Node, store: Store, phones: Publisher, stack:
     node.host_concerns = lambda: (*checks(), *corpus.concerns(), *provider.concerns())
     stack.callback(asyncio.create_task(provider.follow()).cancel)
     stack.callback(asyncio.create_task(corpus.start()).cancel)
-    return Reloader(launch.fleet_file, node, site.security, store, phones, corpus, provider, launch.listen is None)
+    return Reloader(site, node, store, phones, corpus)
 
 
 @contextlib.contextmanager
@@ -185,7 +129,7 @@ def listening_on(host: str) -> Iterator[None]:
 
 
 async def _take_holdings(
-    site: Site, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, ending: asyncio.Event
+    site: Site, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, signals: Signals
 ) -> Holdings:
     launch, fleet = site.launch, site.fleet
     verifier = await trial.load_verifier(fleet.model_of(launch.name), clock, launch.name)
@@ -194,7 +138,7 @@ async def _take_holdings(
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
-    disk = DataFolder(launch.data, fleet.retention_s, partial(_start_again, ending))
+    disk = DataFolder(launch.data, fleet.retention_s, signals.start_again)
     stack.callback(disk.close)
     trial.save()
     erasures = ErasureLog(launch.data)
@@ -258,14 +202,6 @@ def _record_batch(
         history.flush()
 
 
-def _start_again(ending: asyncio.Event) -> None:
-    """Become a new process start, as a supervisor would make after a crash. That would forget a SIGTERM."""
-    finish_log()
-    if ending.is_set():
-        os._exit(0)
-    os.execv(sys.executable, sys.orig_argv)
-
-
 def tune_interpreter() -> None:
     sys.setswitchinterval(0.0005)  # the disk's thread is on every ack's path
     gc.freeze()
@@ -279,16 +215,14 @@ def _collect() -> None:
     asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
-async def reload_and_log(name: str, reload: Callable[[], Awaitable[str]]) -> None:
+async def reload_and_log(name: str, obey: Obey) -> None:
     try:
-        await reload()
+        await obey("reload", b"")
     except UserError as error:
         logger.error("%s: %s", name, error)
 
 
-async def until_stopped(
-    node: Node, reloader: Reloader, binding: Binding, ending: asyncio.Event, signals: asyncio.Queue[signal.Signals]
-) -> None:
+async def until_stopped(node: Node, orders: Obey, binding: Binding, signals: Signals) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once.
 
     After a switch of the model there is nothing to drain, and no server that could take it.
@@ -302,7 +236,6 @@ async def until_stopped(
         if stopping is not None:
             stop.set()
         stopping = Stopping(node, loop.time())
-        ending.set()
         node.drain()
         watches.append(loop.create_task(binding.until_superseded()))
         watches[-1].add_done_callback(lambda _: stop.set())
@@ -310,7 +243,7 @@ async def until_stopped(
     async def obey() -> None:
         while number := await signals.get():
             if number == signal.SIGHUP:
-                watches.append(loop.create_task(reload_and_log(node.me.name, reloader.reload)))
+                watches.append(loop.create_task(reload_and_log(node.me.name, orders)))
             else:
                 drain() if number == signal.SIGTERM else stop.set()
 

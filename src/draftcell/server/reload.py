@@ -1,7 +1,5 @@
 """Applying a changed fleet file, and changed secrets and certificates, to a running server."""
 
-import asyncio
-from pathlib import Path
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -14,8 +12,8 @@ from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.directory import Directory
-from draftcell.server.provider import Provider
-from draftcell.settings import PORTS, Fleet, check_addresses, load_fleet
+from draftcell.server.site import Site, most_padding
+from draftcell.settings import PORTS, Fleet, check_addresses
 
 
 class Publisher(Protocol):
@@ -29,71 +27,37 @@ class Publisher(Protocol):
 class Reloader:
     """Owns the rule that a reload applies whole or not at all, and says what it could not apply."""
 
-    def __init__(
-        self,
-        file: Path,
-        node: Node,
-        security: Security,
-        store: Store,
-        phones: Publisher,
-        corpus: CorpusLoader,
-        provider: Provider,
-        listens_on_host: bool,
-    ) -> None:
-        self._file = file
-        self._one_at_a_time = asyncio.Lock()
+    def __init__(self, site: Site, node: Node, store: Store, phones: Publisher, corpus: CorpusLoader) -> None:
         self._node = node
-        self._security = security
+        self._security, self._provider, self._me = site.security, site.provider, site.server
         self._store = store
         self._phones = phones
         self._corpus = corpus
-        self._provider = provider
-        self._started_with = node.resources.fleet
-        (self._me,) = [server for server in self._started_with.servers if server.name == node.me.name]
-        self._own_keys = (*PORTS, "verifier", "host") if listens_on_host else (*PORTS, "verifier")
 
-    async def reload(self) -> str:
+    async def reload(self, fleet: Fleet) -> str:
         """Returns what applies only later, if anything does."""
-        async with self._one_at_a_time:
-            return await self._reload()
-
-    async def _reload(self) -> str:
         node, before = self._node, self._node.resources.fleet
-        try:
-            fleet = load_fleet(self._file)
-            check_addresses(fleet)
-            if key := self._needs_restart(fleet):
-                raise UserError(f"{key}: changing this needs a restart")
-            newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
-            self._check_rotation(newer)
-            use_corpus = await self._corpus.prepare(fleet.corpus)
-            use_provider = await self._provider.prepare(fleet.riders)
-            await self._store.reload(fleet.records)
-            await self._phones.reload(fleet)
-        except UserError as error:
-            raise UserError(f"{error}; nothing was reloaded") from error
+        check_addresses(fleet)
+        newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
+        self._check_rotation(newer)
+        use_corpus = await self._corpus.prepare(fleet.corpus)
+        use_provider = await self._provider.prepare(fleet.riders)
+        await self._store.reload(fleet.records)
+        await self._phones.reload(fleet)
         self._security.become(newer)
         node.reload(fleet)
         use_corpus()
         use_provider()
         self.open_directory()
         later = _applies_later(before, fleet, node)
-        logger.info("%s: reloaded%s", node.me.name, later and f"; {later}")
+        edition = fleet.edition and f" edition {fleet.edition}"
+        logger.info("%s: reloaded%s%s", node.me.name, edition, later and f"; {later}")
         return later
 
     def open_directory(self) -> None:
         resources = self._node.resources
         tokenizer = resources.verifier.tokenizer
         resources.listener.directory = Directory(resources.fleet, self._me.name, tokenizer, self._phones.files)
-
-    def _needs_restart(self, fleet: Fleet) -> str | None:
-        first, name = self._started_with, self._node.me.name
-        changed = [key for key, value in _fixed(fleet).items() if value != _fixed(first)[key]]
-        if (me := fleet.server(name)) is not None:
-            changed += [key for key in self._own_keys if getattr(me, key) != getattr(self._me, key)]
-        if most_padding(fleet) > most_padding(first):
-            changed.append("bytes_per_draft_token")
-        return next(iter(changed), None)
 
     def _check_rotation(self, newer: Security) -> None:
         """Servers reload one by one, so those that have and those that have not must accept each other's tokens."""
@@ -104,14 +68,21 @@ class Reloader:
             raise UserError("other_secret_files: keep the old secret here until every server signs with the new one")
 
 
-def _fixed(fleet: Fleet) -> dict[str, object]:
-    """The way to etcd may change, but not which records are meant."""
-    records = fleet.records
-    return {"model": fleet.model, "records": ("etcd", records.prefix) if records.etcd else records}
+def needs_restart(site: Site, fleet: Fleet) -> str:
+    """The first key that a running server cannot change. The way to etcd may, but not which records are meant."""
+    first, me = site.fleet, fleet.server(site.server.name) or site.server
+    old, new = (("etcd", each.prefix) if each.etcd else each for each in (first.records, fleet.records))
+    own = (*PORTS, "verifier") if site.launch.listen else (*PORTS, "host", "verifier")
+    changed = {"records": old != new} | {key: getattr(me, key) != getattr(site.server, key) for key in own}
+    changed |= {"model": fleet.model != first.model, "bytes_per_draft_token": most_padding(fleet) > most_padding(first)}
+    return next((key for key in changed if changed[key]), "")
 
 
-def most_padding(fleet: Fleet) -> int:
-    return max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
+def until_restart(site: Site, fleet: Fleet) -> Fleet:
+    """All of those settings that can be in force meanwhile."""
+    most = most_padding(site.fleet)
+    cells = (replace(cell, bytes_per_draft_token=min(cell.bytes_per_draft_token, most)) for cell in fleet.cells)
+    return replace(fleet, model=site.fleet.model, cells=tuple(cells))
 
 
 def _applies_later(before: Fleet, after: Fleet, node: Node) -> str:

@@ -3,19 +3,39 @@
 import asyncio
 import signal
 
+from draftcell.errors import UserError
 from draftcell.net.process import crash
-from draftcell.server.process import Launch, catch, checked_site, run_alone
+from draftcell.net.security import Security
+from draftcell.replication.context import logger
+from draftcell.server.keeper import Keeper
+from draftcell.server.process import run_alone
+from draftcell.server.signals import Signals
+from draftcell.server.site import Launch, Site, check_site
 from draftcell.server.station.plan import plan_workers, usable_cores
 
 
 async def run_server(launch: Launch) -> None:
-    site, signals = checked_site(launch), asyncio.Queue[signal.Signals]()
+    keeper = Keeper(launch, signals := Signals())
     asyncio.get_running_loop().set_exception_handler(crash)
-    catch(signals, signal.SIGHUP)
-    workers = plan_workers(site.fleet, launch.name, usable_cores(), launch.workers)
+    signals.catch(signal.SIGHUP)
+    while not keeper.running:
+        fleet = await keeper.first_fleet()
+        try:
+            check_site(launch, fleet)
+            await _run(Site(launch, fleet, Security(fleet)), keeper, signals)
+        except UserError as error:
+            if keeper.running or signals.ending or not await keeper.fetch():
+                raise
+            logger.warning("%s: %s; trying the record store's later settings", launch.name, error)
+    if signals.again:
+        signals.start_again()
+
+
+async def _run(site: Site, keeper: Keeper, signals: Signals) -> None:
+    workers = plan_workers(site.fleet, site.launch.name, usable_cores(), site.launch.workers)
     if workers.count == 1:
-        await run_alone(site, signals)
+        await run_alone(site, keeper, signals)
     else:
         from draftcell.server.station.station import run_station
 
-        await run_station(site, workers, signals)
+        await run_station(site, workers, keeper, signals)

@@ -138,7 +138,7 @@ class StationAdmin:
 
     def _join(self, parts: dict[int, ServerStatus]) -> ServerStatus:
         station, each = self._station, list(parts.values())
-        found = [concern for part in each for concern in part.concerns]
+        found = [concern for part in each for concern in part.concerns] + list(station.keeper.concerns())
         for life in station.lives:
             if life.number not in parts and not station.ending:
                 found.append(Concern("stalls", f"worker {life.number} does not answer, so its cells are not shown"))
@@ -186,7 +186,7 @@ def station_app(station: "Station") -> web.Application:
             web.get("/status", admin.status),
             web.get("/metrics", admin.metrics),
             web.get("/live", admin.through_one),
-            web.post("/reload", admin.through_one),
+            *(web.post(path, admin.through_one) for path in ("/reload", "/restart", "/settings/check")),
             web.post(f"{CELL}/recover", admin.through_one),
             web.post("/drain", admin.command),
             web.delete("/drain", admin.command),

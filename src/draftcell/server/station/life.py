@@ -12,6 +12,7 @@ import msgspec
 from draftcell.models.base import Part
 from draftcell.protocol.phone import File, Request
 from draftcell.server.front.wire import encode
+from draftcell.server.keeper import Order
 from draftcell.server.station import WORKER
 from draftcell.server.station.channel import Channel
 from draftcell.server.station.peer_links import HeldLinks
@@ -100,8 +101,8 @@ class Calls:
     async def save_erasures(self, packed: bytes) -> None:
         await self._station.erasures.save(packed)
 
-    async def reload(self) -> str:
-        return await self._station.reload()
+    async def obey(self, order: Order, body: bytes) -> str:
+        return await self._station.keeper.obey(order, body)
 
     async def take_on(self, fleet: Fleet) -> dict[str, File]:
         return await self._station.take_on(fleet)

@@ -26,6 +26,9 @@ from draftcell.server.admin import admin_port
 from draftcell.server.front import SHARED
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
+from draftcell.server.keeper import Keeper
+from draftcell.server.signals import Signals
+from draftcell.server.site import Site
 from draftcell.server.station.admin import station_app
 from draftcell.server.station.brief import Brief
 from draftcell.server.station.erasures import SharedErasures
@@ -53,8 +56,8 @@ class Station:
     owner: Owner
     erasures: SharedErasures
 
-    def __init__(self, site: process.Site, workers: Workers, stack: contextlib.AsyncExitStack) -> None:
-        self.workers = workers
+    def __init__(self, site: Site, workers: Workers, keeper: Keeper, stack: contextlib.AsyncExitStack) -> None:
+        self.workers, self.keeper = workers, keeper
         self.draining = self.ending = False
         self.start_id = process.new_start()
         self.replaced = 0  # workers
@@ -75,10 +78,10 @@ class Station:
             self._desks.append(stack.enter_context(ours))
             stack.push_async_callback(self.fronts[-1].close)
 
-    async def start(self, signals: asyncio.Queue[signal.Signals]) -> None:
+    async def start(self, signals: Signals) -> None:
         site, stack = self._site, self._stack
         texts = await self._load()
-        process.catch(signals, signal.SIGTERM)  # since it may lead a cell from here on
+        signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
         await process.listen_for_peers(site, partial(Caller, self._peers_of), stack)
         await asyncio.gather(*(life.start() for life in self.lives))
         await asyncio.gather(*(life.open(self._desks) for life in self.lives))
@@ -87,6 +90,7 @@ class Station:
         await asyncio.gather(*(front.listen(self._fleet) for front in self.fronts))
         await asyncio.gather(*(front.publish(self._fleet, texts) for front in self.fronts))
         self._tell_all("published", self.fronts[0].files)
+        stack.callback(self.keeper.follow(site, self._store, self.reload).cancel)
         with process.listening_on(site.host):
             port_of_admin = admin_port(station_app(self), site.host, site.server.admin_port, site.security)
             await stack.enter_async_context(port_of_admin)
@@ -94,9 +98,9 @@ class Station:
         logger.info("%s: listening for phones at %s, with %d workers", self._name, url, len(self.lives))
         process.tune_interpreter()
 
-    async def until_stopped(self, signals: asyncio.Queue[signal.Signals]) -> None:
+    async def until_stopped(self, signals: Signals) -> None:
         """Signals mean what they do to any server. Each worker drains its own cells, and ends when they have gone."""
-        process.catch(signals, signal.SIGINT)
+        signals.catch(signal.SIGINT)
         for chore in (self._watch(), self._obey(signals)):
             self._stack.callback(asyncio.create_task(chore).cancel)
         keepers = [asyncio.create_task(self._keep(number)) for number in range(len(self.lives))]
@@ -130,13 +134,14 @@ class Station:
                 return list(self.lives)
         raise UserError("it is stopping" if self.ending else "one of its workers is starting, so try again")
 
-    async def reload(self) -> str:
+    async def reload(self, fleet: Fleet) -> str:
         """The first worker's last check is to have the station take the file on. So a bad file changes nothing."""
         first, *others = await self.whole()
         async with self._changing:
             self._taken_on = False
-            later = [await first.channel.ask("reload")]
-            later += await asyncio.gather(*(life.channel.ask("reload") for life in others), return_exceptions=True)
+            later = [await first.channel.ask("reload", fleet)]
+            asked = (life.channel.ask("reload", fleet) for life in others)
+            later += await asyncio.gather(*asked, return_exceptions=True)
         for error in (each for each in later if not isinstance(each, str)):
             raise UserError(f"only some of its workers have reloaded, so reload again. In another: {error}")
         return "; ".join(filter(None, later))
@@ -145,6 +150,7 @@ class Station:
         if not self._taken_on:
             security = self._site.security
             newer = security.read_again(fleet, (fleet.server(self._name) or self._site.server).host)
+            await self._store.reload(fleet.records)
             for front in self.fronts:
                 await front.reload(fleet)
             security.become(newer)
@@ -155,9 +161,9 @@ class Station:
         """Returns the model's files for phones."""
         fleet, data = self._fleet, self._site.launch.data
         self.verifier = verifier = load_verifier(fleet.model_of(self._name), self._clock, self._name)
-        async with opened(fleet.records) as store:
-            self._binding = Binding(store, fleet, data, verifier.fingerprint)
-            await self._binding.start(partial(check_sessions, data, fleet.model, verifier))
+        self._store = await self._stack.enter_async_context(opened(fleet.records))
+        self._binding = Binding(self._store, fleet, data, verifier.fingerprint)
+        await self._binding.start(partial(check_sessions, data, fleet.model, verifier))
         self._stack.callback(os.close, share_folder(data, fleet.retention_s))
         self.erasures = SharedErasures(file := ErasureLog(data), partial(self._tell_all, "erased"))
         self._stack.callback(asyncio.create_task(file.run()).cancel)
@@ -210,11 +216,11 @@ class Station:
             if self.ending:
                 ask_for_time()
 
-    async def _obey(self, signals: asyncio.Queue[signal.Signals]) -> None:
+    async def _obey(self, signals: Signals) -> None:
         async with asyncio.TaskGroup() as reloads:
             while number := await signals.get():
                 if number == signal.SIGHUP:
-                    reloads.create_task(process.reload_and_log(self._name, self.reload))
+                    reloads.create_task(process.reload_and_log(self._name, self.keeper.obey))
                     continue
                 self.ending = self.draining = True
                 for life in filter(lambda life: life.admin_port, self.lives):
@@ -240,8 +246,8 @@ class Station:
             life.process.wait()
 
 
-async def run_station(site: process.Site, workers: Workers, signals: asyncio.Queue[signal.Signals]) -> None:
+async def run_station(site: Site, workers: Workers, keeper: Keeper, signals: Signals) -> None:
     async with contextlib.AsyncExitStack() as stack:
-        station = Station(site, workers, stack)
+        station = Station(site, workers, keeper, stack)
         await station.start(signals)
         await station.until_stopped(signals)

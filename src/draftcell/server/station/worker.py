@@ -31,7 +31,10 @@ from draftcell.server.admin import admin_app
 from draftcell.server.front.port import SILENT_S, FrontEnd, attach
 from draftcell.server.front.process import main
 from draftcell.server.front.wire import encode
+from draftcell.server.keeper import Obey
 from draftcell.server.reload import Reloader
+from draftcell.server.signals import Signals
+from draftcell.server.site import Site
 from draftcell.server.station.brief import Brief
 from draftcell.server.station.channel import Channel, WaitingChannel
 from draftcell.server.station.peer_links import PassedLink
@@ -89,13 +92,14 @@ class Worker:
         self._clock = Wheel(process.CLOCK_SLOT_S)
         self._fronts = [FrontEnd(self._clock, *pair) for pair in zip(rest[::2], rest[1::2], strict=True)]
         self._peers: dict[int, Receiver] = {}
-        self._signals: asyncio.Queue[signal.Signals] = asyncio.Queue()
+        self._signals = Signals()
+        self._obey: Obey = partial(self.channel.ask, "obey")
         self._opened = asyncio.Event()
 
     def start(self, brief: Brief) -> None:
         launch, fleet, clock, stack = brief.launch, brief.fleet, self._clock, self._stack
         clock.offset_s = brief.offset_s
-        self._site = site = process.Site(launch, fleet, Security(fleet))
+        self._site = site = Site(launch, fleet, Security(fleet))
         self._station = station = FromWorker(self.channel, brief, self._fronts)
         self._verifier = SharedVerifier(station, self._reader(fleet), brief.facts, brief.terms, clock)
         store = open_store(fleet.records)
@@ -119,7 +123,7 @@ class Worker:
             await front.connect(node.resources.fleet)
             self._stack.callback(front.detach)
         self._clock.run_timer = partial(self._run_timer, self._clock.run_timer)
-        app = admin_app(node, self._site.security.credentials, partial(self.channel.ask, "reload"), NO_FRONT)
+        app = admin_app(node, self._site.security.credentials, self._obey, NO_FRONT)
         await (runner := web.AppRunner(app, access_log=None, shutdown_timeout=0.5)).setup()
         self._stack.push_async_callback(runner.cleanup)
         await web.TCPSite(runner, "127.0.0.1", 0).start()
@@ -129,7 +133,7 @@ class Worker:
 
     async def until_stopped(self) -> None:
         await self._opened.wait()
-        await process.until_stopped(self._node, self._reloader, self._binding, asyncio.Event(), self._signals)
+        await process.until_stopped(self._node, self._obey, self._binding, self._signals)
 
     def published(self, files: dict[str, File]) -> None:
         self._station.files = files
@@ -138,8 +142,8 @@ class Worker:
     def signalled(self, number: signal.Signals) -> None:
         self._signals.put_nowait(number)
 
-    async def reload(self) -> str:
-        return await self._reloader.reload()
+    async def reload(self, fleet: Fleet) -> str:
+        return await self._reloader.reload(fleet)
 
     def status(self) -> ServerStatus:
         return self._node.status()

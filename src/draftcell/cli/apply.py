@@ -1,0 +1,175 @@
+"""`draftcell apply`"""
+
+import asyncio
+import sys
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter
+
+from draftcell.cli import fleet_option
+from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
+from draftcell.editions import edits
+from draftcell.editions.edition import Edition, FleetFile, latest, next_edition
+from draftcell.editions.shelf import Shelf, Shelved
+from draftcell.errors import UserError
+from draftcell.net.admin_client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
+from draftcell.net.overview import some
+from draftcell.protocol.admin import ServerStatus
+from draftcell.records.client import opened
+from draftcell.records.store import StoreError
+from draftcell.settings import Fleet, ServerSettings, check_addresses
+
+ONLY_ABSENT = 3
+
+Answers = Mapping[str, ServerStatus | AdminError]
+
+
+def apply(
+    *,
+    fleet: fleet_option.FleetFile = fleet_option.LOCAL_FLEET,
+    check: Annotated[bool, Parameter(negative=())] = False,
+    deleting: fleet_option.Names = None,
+    over: fleet_option.Names = None,
+) -> None:
+    """Show what an edit of the fleet file changes, have every server check it, and then give it to them all.
+
+    A refused edit changes nothing. Exits with 3 if only servers that do not answer are left, each of which takes the
+    settings when it returns, and with 1 if another server has not taken them. It is safe to run again.
+    The file gets a line `edition = ...`, by which the next run knows what it is an edit of.
+
+    Examples: `draftcell apply --fleet fleet.toml --check`, `draftcell apply --fleet fleet.toml --deleting 7`
+
+    Parameters
+    ----------
+    check
+        Stop before anything is changed.
+    deleting
+        The cells to remove, or `retention_s` to shorten that. Either deletes saved sessions, and so must be named.
+    over
+        Editions to replace, although the file is not an edit of them.
+    """
+    sys.exit(asyncio.run(apply_file(fleet, check, deleting or (), over or ())))
+
+
+async def apply_file(
+    path: Path, check: bool = False, deleting: Collection[str] = (), over: Collection[str] = ()
+) -> int:
+    file = FleetFile(path)
+    check_addresses(fleet := file.fleet(Edition(file.shared)))
+    async with opened(file.own.records) as store, AdminClient(fleet) as admin:
+        shelf = Shelf(store, file.own)
+        try:
+            found = await shelf.read()
+            servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
+            answers, known = await _survey(admin, file, servers, found)
+            edition = _edit(file, known, answers, deleting, over)
+            await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
+            if check:
+                return 0
+            if not (shelf.holds(found, edition) or await shelf.write(found, edition)):
+                raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
+        except StoreError as error:
+            raise UserError(f"the record store does not answer, so run this again: {store.name}: {error}") from None
+    if not file.note_base(edition.id):
+        print(f'cannot write {path}, so put edition = "{edition.id}" at its top', file=sys.stderr)
+    told = [server for name, server in servers.items() if name in answering(answers) or fleet.server(name)]
+    return _report(fleet, edition, await reload_all(fleet, told))
+
+
+def _servers(*fleets: Fleet) -> dict[str, ServerSettings]:
+    """Each at its address in the last fleet that has it."""
+    return {server.name: server for fleet in fleets for server in fleet.servers}
+
+
+async def _survey(
+    admin: AdminClient, file: FleetFile, servers: dict[str, ServerSettings], found: Shelved
+) -> tuple[Answers, list[Edition]]:
+    """The servers know of editions that a restored store does not, and those may add to `servers`."""
+    answers = await admin.statuses(servers.values())
+    known = {found.sealed.id: found.edition or Edition({}, found.sealed.id)} if found.sealed.id else {}
+    for name, status in answering(answers).items():
+        if status.edition not in known or not known[status.edition].settings:
+            async with admin.request("GET", servers[name], "/settings", COMMAND_WITHIN_S) as response:
+                known[status.edition] = msgspec.json.decode(await response.read(), type=Edition)
+    last = latest(list(known.values()))
+    theirs = _servers(*(file.fleet(each) for each in last if each.settings))
+    more = [server for name, server in theirs.items() if servers.get(name) != server and name not in answering(answers)]
+    servers.update({server.name: server for server in more})
+    return answers | await admin.statuses(more), last
+
+
+def _edit(
+    file: FleetFile, last: list[Edition], answers: Answers, deleting: Collection[str], over: Collection[str]
+) -> Edition:
+    """Prints what changes, and returns the edition to apply."""
+    new, refusals = file.fleet(Edition(file.shared)), []
+    if len(last) == 1 and last[0].id and last[0].settings == file.shared:
+        print(f"no change from edition {last[0].id}")
+        return last[0]
+    working = {name for name, answer in answers.items() if not isinstance(answer, AbsentError)}
+    working -= {name for name, status in answering(answers).items() if status.drained}
+    for before in last:
+        if before.id not in ("", file.base, *over) and before.settings != file.shared:
+            what = f"edition {before.id}, applied {before.made}" if before.made else f"edition {before.id}"
+            advice = "Take in what `draftcell settings` prints" if before.made else "Use the secret that opens it"
+            refusals.append(f"this is not an edit of {what}. {advice}, or replace it with --over {before.id}")
+        if before.settings:
+            print(f"from edition {before.id}:" if before.id else "from the servers' own fleet files:")
+            print(*(list(edits.changes(before.settings, file.shared)) or ["no change"]), sep="\n")
+            refusals += edits.objections(old := file.fleet(before), new, working)
+            if not {*deleting}.issuperset(lost := edits.losses(old, new)):
+                refusals.append(f"this deletes saved sessions. If you mean that, add --deleting {' '.join(lost)}")
+    if refusals:
+        raise UserError(f"{file.path}: nothing was applied: {'; '.join(dict.fromkeys(refusals))}")
+    if not last:
+        print(f"a new fleet of {len(new.servers)} servers and {len(new.cells)} cells")
+    return next_edition(file.shared, [Edition({}, file.base), *last])
+
+
+async def _try_out(admin: AdminClient, servers: list[ServerSettings], edition: Edition, answers: Answers) -> None:
+    body, refusals, waiting = msgspec.json.encode(edition), dict[str, AdminError](), defaultdict[str, list[str]](list)
+
+    async def ask(server: ServerSettings) -> None:
+        try:
+            if key := (await admin.call("POST", server, "/settings/check", RELOAD_WITHIN_S, body)).postponed:
+                waiting[key].append(server.name)
+        except RefusedError as error:
+            refusals[server.name] = error
+        except AdminError:
+            pass  # it checks the edition again as it takes it
+
+    await asyncio.gather(*map(ask, servers))
+    if not servers:  # then this machine's secret or authority is not the fleet's
+        refusals = {n: e for n, e in answers.items() if isinstance(e, AdminError) and not isinstance(e, AbsentError)}
+    if refusals:
+        raise UserError(f"nothing was applied: {'; '.join(_by_cause({n: str(e) for n, e in refusals.items()}))}")
+    for key, names in waiting.items():
+        print(f"{key} changes at the next `draftcell restart` of {some(sorted(names))}")
+
+
+def _report(fleet: Fleet, edition: Edition, answers: Answers) -> int:
+    up, absent = answering(answers), [name for name, answer in answers.items() if isinstance(answer, AbsentError)]
+    behind = {name: str(answer) for name, answer in answers.items() if name not in (*up, *absent)}
+    for name, status in up.items():
+        if status.edition != edition.id:
+            reasons = (each.text for each in status.concerns if each.cause in ("settings", "records"))
+            behind[name] = "; ".join(reasons) or "it has yet to read the record store"
+    if waiting := [name for name, status in up.items() if status.postponed]:
+        print(f"on {some(waiting)}, a cell's policy and uplink change when it next changes hands")
+    taken = [server for server in fleet.servers if server.name in up and server.name not in behind]
+    print(f"{len(taken)} of {len(fleet.servers)} servers have edition {edition.id}")
+    lines = [f"no answer from {some(absent)}; each takes it when it starts or returns"] * bool(absent)
+    for line in (*lines, *_by_cause(behind)):
+        print(line, file=sys.stderr)
+    return 1 if behind else ONLY_ABSENT if absent else 0
+
+
+def _by_cause(causes: dict[str, str]) -> list[str]:
+    names = defaultdict[str, list[str]](list)
+    for name, cause in sorted(causes.items()):
+        names[cause.removeprefix(f"{name}: ")].append(name)
+    return [f"on {some(each)}: {cause}" for cause, each in names.items()]

@@ -1,0 +1,206 @@
+"""`draftcell restart`"""
+
+import asyncio
+import sys
+import time
+from collections.abc import Collection, Iterator
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter
+
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.editions.current import current_fleet
+from draftcell.editions.edition import by_whom
+from draftcell.errors import UserError
+from draftcell.net.admin_client import AbsentError, AdminClient, AdminError, answering
+from draftcell.net.groups import cells_of, groups, stranded, unready
+from draftcell.net.overview import overview, some
+from draftcell.records.client import opened
+from draftcell.records.lineage import decoded
+from draftcell.records.store import RESTART, Store, StoreError
+from draftcell.settings import Fleet
+
+LOOK_EVERY_S = 0.5
+SAY_EVERY_S = 15.0
+ORDER_WITHIN_S = 30.0
+HOME_WITHIN_S = 20.0  # after which a cell that has yet to return is left to do so by itself
+WHOLE_WITHIN_S = 120.0
+
+
+class Progress(msgspec.Struct):
+    """Kept in the record store. A server is known to have restarted when its `start` is no longer the one here."""
+
+    begun: str = ""
+    edition: str = ""
+    starts: dict[str, int] = {}
+    going: dict[str, int] = {}  # the group that may be on its way
+    run: int = 0  # rises with each command, so that the one before finds its next swap refused
+
+
+class StoppedError(Exception):
+    """Going on could do harm."""
+
+
+def restart(
+    *servers: str,
+    fleet: FleetFile = LOCAL_FLEET,
+    without: Names = None,
+    afresh: Annotated[bool, Parameter(negative=())] = False,
+    timeout_s: Seconds = WHOLE_WITHIN_S,
+) -> None:
+    """Restart the servers in groups that share no cell. Each drains first, so phones see only handovers.
+
+    Servers that are dead or drained are passed over. It exits with 1 as soon as a group is not whole again in time.
+    Run it again, from any machine, and it goes on with the servers that are left.
+
+    Examples: `draftcell restart --fleet fleet.toml`, `draftcell restart north south --fleet fleet.toml`
+
+    Parameters
+    ----------
+    servers
+        Their names. The default is every server.
+    without
+        Servers to pass over, such as one that did not come back in the last run.
+    afresh
+        Include the servers that an unfinished run has already restarted.
+    timeout_s
+        How long a group has to be whole again, once it has drained.
+    """
+    settings = current_fleet(fleet)
+    chosen, excused = ([named_server(settings, name).name for name in each] for each in (servers, without or ()))
+    sys.exit(asyncio.run(roll(settings, chosen, excused, afresh, timeout_s)))
+
+
+async def roll(
+    fleet: Fleet,
+    chosen: Collection[str] = (),
+    without: Collection[str] = (),
+    afresh: bool = False,
+    timeout_s: float = WHOLE_WITHIN_S,
+) -> int:
+    """With none chosen, every server. Returns the exit code."""
+    async with opened(fleet.records) as store, AdminClient(fleet) as admin:
+        try:
+            await Roll(fleet, store, admin, without, timeout_s).run(chosen, afresh)
+            return 0
+        except StoreError as error:
+            why = f"the record store does not answer: {error}"
+        except (StoppedError, AdminError) as error:
+            why = str(error)
+    print(f"stopped: {why}", "Run this again to go on with the servers that are left.", sep="\n", file=sys.stderr)
+    return 1
+
+
+class Roll:
+    """Owns one run's progress, and its latest look at the fleet."""
+
+    def __init__(
+        self, fleet: Fleet, store: Store, admin: AdminClient, without: Collection[str], limit_s: float
+    ) -> None:
+        self._fleet, self._store, self._admin = fleet, store, admin
+        self._without, self._limit_s = without, limit_s
+        self._began = time.monotonic()
+        self._back: dict[str, int] = {}  # the starts that this run has seen to be whole
+
+    async def run(self, chosen: Collection[str], afresh: bool) -> None:
+        self._saved = await self._store.read(RESTART)
+        await self._look()
+        progress = self._progress = self._resume(decoded(self._saved, Progress) or Progress(), chosen, afresh)
+        await self._save()
+        while True:
+            await self._until_whole(progress.going)
+            if not (plan := groups(self._fleet, self._cells, left := self._left())):
+                break
+            group = plan[0] if self._back else plan[0][:1]  # one goes first, in case none can start
+            if again := [name for name in progress.going if name in left]:  # the last run's order may yet arrive
+                group = groups(self._fleet, self._cells, again)[0]
+            await self._until_whole({}, group)
+            if (cell := stranded(self._fleet, self._up, group)) is not None:
+                raise StoppedError(f"cell {cell} needs two other servers that take work")
+            progress.going = {name: progress.starts[name] for name in group if name in self._left()}
+            await self._save()
+            self._say(f"{len(self._back)} restarted, {len(left)} left; now {some(group)}")
+            orders = (self._order(name) for name in progress.going)
+            for error in filter(None, await asyncio.gather(*orders)):
+                raise error
+        passed = [name for name in chosen or self._answers if self._start(name) in (None, progress.starts.get(name))]
+        self._progress = Progress(run=progress.run)
+        await self._save()
+        self._say(f"{len(self._back)} restarted" + f"; passed over {some(passed)}" * bool(passed))
+
+    def _resume(self, last: Progress, chosen: Collection[str], afresh: bool) -> Progress:
+        """Whatever is new, the last run's group must be whole before another goes."""
+        for name, error in self._answers.items():
+            if isinstance(error, AdminError) and not isinstance(error, AbsentError) and name not in self._without:
+                raise UserError(f"{error}. It is not dead, so mend that, or name it in --without")
+        going = {name: start for name, start in last.going.items() if name in self._cells and name not in self._without}
+        starts = {name: status.start for name, status in self._up.items() if name in (chosen or self._up)}
+        if afresh or chosen or not last.starts or last.edition != self._fleet.edition:
+            return Progress(by_whom(), self._fleet.edition, starts, going, last.run + 1)
+        self._say(f"going on with the restart that was begun {last.begun}")
+        return Progress(last.begun, last.edition, last.starts, going, last.run + 1)
+
+    def _left(self) -> list[str]:
+        unchanged = (name for name, start in self._progress.starts.items() if self._start(name) == start)
+        return [name for name in unchanged if name not in self._without and not self._up[name].draining]
+
+    def _start(self, name: str) -> int | None:
+        return self._up[name].start if name in self._up else None
+
+    async def _order(self, name: str) -> AdminError | None:
+        try:
+            await self._admin.call("POST", named_server(self._fleet, name), "/restart", ORDER_WITHIN_S)
+        except AbsentError:
+            pass  # with nothing to drain it may be gone before it has answered
+        except AdminError as error:
+            return error
+        return None
+
+    async def _until_whole(self, going: dict[str, int], next_up: Collection[str] = ()) -> None:
+        """A drain has a limit of its own, so the time here counts from its end."""
+        drained_at = said_at = time.monotonic()
+        if going:
+            await self._look()
+        while True:
+            now = time.monotonic()
+            old = [name for name, start in going.items() if self._start(name) == start and self._up[name].draining]
+            drained_at = now if old else drained_at
+            troubles = [f"{name} is draining" for name in old] or list(self._troubles(going, next_up))
+            homes = (view for view in self._seen.cells if view.home in going and view.primary != view.home)
+            away = [f"cell {view.cell} has yet to return home" for view in homes if now < drained_at + HOME_WITHIN_S]
+            if not (troubles or away):
+                new = {name: self._up[name].start for name in going if self._up[name].start != going[name]}
+                return self._back.update(new)
+            if troubles and now > drained_at + self._limit_s:
+                raise StoppedError(some(troubles))
+            if now > said_at + SAY_EVERY_S:
+                said_at = now
+                self._say(f"waiting: {some(troubles or away)}")
+            await asyncio.sleep(LOOK_EVERY_S)
+            await self._look()
+
+    def _troubles(self, going: Collection[str], next_up: Collection[str]) -> Iterator[str]:
+        for name in (*going, *self._back):
+            if (status := self._up.get(name)) is None:
+                yield f"no answer from {self._answers[name]}"
+            elif status.start != self._back.get(name, status.start):
+                raise StoppedError(f"{name} has started again by itself since its restart, so read its log")
+            elif name in going and status.problem:
+                yield f"on {name}: {status.problem}"
+        cells = {cell for name in (*going, *next_up) for cell in self._cells[name]}
+        yield from dict.fromkeys(unready(self._fleet, self._up, self._seen, cells))
+
+    async def _look(self) -> None:
+        self._answers = await self._admin.statuses(self._fleet.servers)
+        self._up, self._seen = answering(self._answers), overview(self._fleet, self._answers)
+        self._cells = cells_of(self._fleet, self._up)
+
+    async def _save(self) -> None:
+        value = msgspec.json.encode(self._progress)
+        if not await self._store.swap(RESTART, self._saved, value):
+            raise StoppedError("another `draftcell restart` has taken over")
+        self._saved = value
+
+    def _say(self, text: str) -> None:
+        print(f"{time.monotonic() - self._began:4.0f} s  {text}", flush=True)

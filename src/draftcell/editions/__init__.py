@@ -1,0 +1,1 @@
+"""The settings that `draftcell apply` gives to a whole fleet (journal/applying-settings.md)."""

@@ -1,0 +1,83 @@
+"""An edition is one version of the settings that all servers share. A machine's own file adds its credentials.
+
+Each edition names all that came before it, and a server takes only one that follows its own. So nothing but an edit
+that knew of the last can undo it: not a restored store, an old disk or a wrong date.
+"""
+
+import os
+import re
+import secrets
+import socket
+import time
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import psutil
+from msgspec import Struct
+
+from draftcell.settings import Fleet, OwnSettings, placed, placed_own
+from draftcell.tomlfile import converted, read_toml
+
+OWN_KEYS = OwnSettings.__struct_fields__
+
+
+class Edition(Struct, frozen=True):
+    settings: dict[str, Any]  # as in the file, so its paths count from each machine's own folder
+    id: str = ""  # none for a fleet file that has not been applied, which every edition follows
+    past: tuple[str, ...] = ()
+    made: str = ""  # by whom, and when
+
+    def follows(self, other: "Edition") -> bool:
+        return other.id in self.past if other.id else bool(self.id)
+
+
+def next_edition(settings: dict[str, Any], earlier: Iterable[Edition]) -> Edition:
+    past = tuple(dict.fromkeys(name for each in earlier for name in (*each.past, each.id) if name))
+    return Edition(settings, f"{len(past) + 1}-{secrets.token_hex(4)}", past, by_whom())
+
+
+def by_whom() -> str:
+    user = os.environ.get("SUDO_USER") or psutil.Process().username()
+    return f"by {user}@{socket.gethostname()} on {time.strftime('%Y-%m-%d at %H:%M UTC', time.gmtime())}"
+
+
+def latest(editions: list[Edition]) -> list[Edition]:
+    """Those that no other follows. There are several only if one was made while another could not be found."""
+    return [each for each in editions if not any(other.follows(each) for other in editions)]
+
+
+class FleetFile:
+    """A fleet file as it was read. That of a server that joins has only the machine's own keys."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, document = path, read_toml(path, dict)
+        self._own = {key: value for key, value in document.items() if key in OWN_KEYS}
+        self.own = placed_own(converted(self._own, OwnSettings, path), path)
+        self.shared = {key: value for key, value in document.items() if key not in (*OWN_KEYS, "edition")}
+        self.base: str = converted(document, Fleet, path).edition if self.shared else ""
+
+    def fleet(self, edition: Edition) -> Fleet:
+        source = f"edition {edition.id}" if edition.id else self.path
+        return placed(converted(self.document(edition), Fleet, source), self.path)
+
+    def document(self, edition: Edition) -> dict[str, Any]:
+        return {"edition": edition.id} | self._own | edition.settings
+
+    def note_base(self, edition: str) -> bool:
+        """Change that one line, and leave the operator's comments and line ends. False if that cannot be done."""
+        try:
+            whole = self.path.read_bytes().decode()
+            text, line = whole.removeprefix("\ufeff"), f'edition = "{edition}"'
+            if "edition" in (before := tomllib.loads(text)):
+                after = re.sub(r"""(?m)^[ \t]*edition[ \t]*=[ \t]*("[^"]*"|'[^']*')""", line, text, count=1)
+            else:
+                after = line + ("\r\n" if "\r\n" in text else "\n") + text
+            if (right := tomllib.loads(after) == before | {"edition": edition}) and after != text:
+                with self.path.open("r+b") as file:  # so that a full disk cannot leave it empty
+                    file.write((whole.removesuffix(text) + after).encode())
+                    file.truncate()
+        except (OSError, ValueError):
+            return False
+        return right

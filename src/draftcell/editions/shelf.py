@@ -1,0 +1,67 @@
+"""The record store's copy of the latest edition.
+
+It is encrypted and signed with the fleet's secret. Settings can name a plug-in, its key and the servers that are sent
+riders' text, so the store's password must be enough neither to read them nor to write them.
+"""
+
+import gzip
+from base64 import urlsafe_b64encode
+from contextlib import suppress
+from hashlib import sha256
+from typing import NamedTuple
+
+import msgspec
+from cryptography.fernet import Fernet, InvalidToken
+
+from draftcell.editions.edition import Edition
+from draftcell.errors import UserError
+from draftcell.net.credentials import Credentials
+from draftcell.records.lineage import decoded
+from draftcell.records.store import EDITION, Store
+from draftcell.settings import OwnSettings
+
+MOST_BYTES = 1_000_000  # etcd takes 1.5 MiB
+
+
+class Sealed(msgspec.Struct):
+    id: str = ""
+    copies: dict[str, str] = {}  # one for each secret, of which a rotation has two
+
+
+class Shelved(NamedTuple):
+    value: bytes | None
+    sealed: Sealed
+    edition: Edition | None  # if one of these secrets opens it
+
+
+def pack(edition: Edition) -> bytes:
+    return gzip.compress(msgspec.json.encode(edition))
+
+
+def unpack(packed: bytes) -> Edition:
+    return msgspec.json.decode(gzip.decompress(packed), type=Edition)
+
+
+class Shelf:
+    def __init__(self, store: Store, own: OwnSettings) -> None:
+        self._store, credentials = store, Credentials(own.secret_file, own.other_secret_files)
+        self._keys = {sha256(key).hexdigest()[:16]: Fernet(urlsafe_b64encode(key)) for key in credentials.derived()}
+
+    async def read(self) -> Shelved:
+        sealed = decoded(value := await self._store.read(EDITION), Sealed) or Sealed()
+        for name, key in self._keys.items():
+            with suppress(InvalidToken, ValueError):
+                return Shelved(value, sealed, unpack(key.decrypt(sealed.copies.get(name, ""))))
+        return Shelved(value, sealed, None)
+
+    def holds(self, found: Shelved, edition: Edition) -> bool:
+        """Under each of these secrets."""
+        return found.edition == edition and found.sealed.copies.keys() >= self._keys.keys()
+
+    async def write(self, found: Shelved, edition: Edition) -> bool:
+        """False if the store has changed since. Copies under other secrets stay, or two servers would take turns."""
+        others = found.sealed.copies if found.sealed.id == edition.id else {}
+        copies = others | {name: key.encrypt(pack(edition)).decode() for name, key in self._keys.items()}
+        if len(value := msgspec.json.encode(Sealed(edition.id, copies))) > MOST_BYTES:
+            raise UserError(f"the settings take {len(value):,} bytes in the record store, and may take {MOST_BYTES:,}")
+        return await self._store.swap(EDITION, found.value, value)

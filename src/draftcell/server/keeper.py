@@ -1,0 +1,217 @@
+"""Which settings a server runs: its fleet file's, or after the first `draftcell apply`, the latest edition's."""
+
+import asyncio
+import random
+import sys
+import zlib
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from draftcell import __version__
+from draftcell.disk.files import write_durably
+from draftcell.editions.edition import Edition, FleetFile
+from draftcell.editions.edits import address
+from draftcell.editions.shelf import Shelf, pack, unpack
+from draftcell.errors import UserError
+from draftcell.protocol.admin import Concern
+from draftcell.records.client import opened
+from draftcell.records.lineage import Lineage, decoded, read_stamp
+from draftcell.records.store import EDITION, LINEAGE, Store, StoreError
+from draftcell.replication.context import logger
+from draftcell.server.reload import needs_restart, until_restart
+from draftcell.server.signals import Signals
+from draftcell.server.site import Launch, Site, check_site
+from draftcell.settings import Fleet
+
+FILE_NAME = "settings.json.gz"
+LOOK_EVERY_S = 15.0  # for a restored store, and for an edition that `apply` could not bring
+JOIN_EVERY_S = 2.0
+
+Order = Literal["settings", "check", "reload", "restart"]
+Obey = Callable[[Order, bytes], Awaitable[str]]
+
+
+class Keeper:
+    """Owns the edition in force, and its copy in the data folder, from which a start needs no record store."""
+
+    def __init__(self, launch: Launch, signals: Signals) -> None:
+        self.running = False
+        self._launch, self._name, self._signals = launch, launch.name, signals
+        self._path = launch.data / FILE_NAME
+        self._file = FleetFile(launch.fleet_file)
+        self._edition = _kept(self._path) or Edition(self._file.shared)
+        self._one_at_a_time = asyncio.Lock()
+        self._seen: object = None  # the store's mark, when nothing was left to do about it
+        self._pending = self._problem = self._unkept = ""
+
+    async def first_fleet(self) -> Fleet:
+        said = ""
+        while True:
+            if self._edition.settings:
+                if (fleet := self._file.fleet(self._edition)).server(self._name) or not fleet.edition:
+                    return fleet
+                why = f"edition {fleet.edition} has no server of this name"
+            else:
+                why = f"{self._file.path} has only this machine's credentials"
+            if not await self.fetch():
+                if (why := f"{why}, and {self._problem}") != said:
+                    logger.warning("%s: waiting for the fleet's settings: %s", self._name, said := why)
+                await asyncio.sleep(JOIN_EVERY_S * random.uniform(0.5, 1.5))
+
+    async def fetch(self) -> bool:
+        """For a server that cannot start with what it has. True if the store had a later edition."""
+        try:
+            async with opened(self._file.own.records) as store:
+                found = await Shelf(store, self._file.own).read()
+        except StoreError as error:
+            self._problem = f"the record store does not answer: {error}"
+            return False
+        if found.edition and found.edition.follows(self._edition):
+            self._edition, self._problem = found.edition, ""
+            return True
+        locked = found.value and not found.edition
+        self._problem = "its secret does not open the store's" if locked else "nobody has run `draftcell apply` since"
+        return False
+
+    def follow(self, site: Site, store: Store, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
+        """Call once the start is over, and so the folder is known to be this fleet's."""
+        self._site, self._store, self._reload, self._problem, self.running = site, store, reload, "", True
+        return asyncio.create_task(self._follow())
+
+    async def _follow(self) -> None:
+        first = True
+        while True:
+            async with self._one_at_a_time:
+                with suppress(UserError):  # it is a concern
+                    await self._look()
+                await self._keep()
+            if first and self._pending and not self._unkept:  # it has missed an edition, and holds nothing yet
+                self._signals.restart()
+            first = False
+            await asyncio.sleep(LOOK_EVERY_S * random.uniform(0.5, 1.5))
+
+    def concerns(self) -> Iterator[Concern]:
+        pending = self._pending and f"its new {self._pending} waits for `draftcell restart`"
+        return (Concern("settings", text) for text in (self._problem, self._unkept, pending) if text)
+
+    async def obey(self, order: Order, body: bytes = b"") -> str:
+        """Returns the edition in force as JSON, or what applies only later."""
+        if order == "settings":
+            return msgspec.json.encode(self._edition).decode()
+        if order == "restart":
+            await _check_program()
+            file = FleetFile(self._file.path)
+            check_site(self._launch, file.fleet(self._to_run(file)))
+            self._signals.restart()
+            return ""
+        if order == "check":
+            return await self._check(decoded(body, Edition))
+        async with self._one_at_a_time:
+            try:
+                return await self._read_again()
+            except UserError as error:
+                raise UserError(f"{error}; nothing was reloaded") from error
+
+    def _to_run(self, file: FleetFile) -> Edition:
+        return self._edition if self._edition.id else Edition(file.shared)
+
+    async def _check(self, edition: Edition | None) -> str:
+        if edition is None:
+            raise UserError("this is no edition")
+        if (fleet := FleetFile(self._file.path).fleet(edition)).server(self._name) is None:
+            return ""
+        self._site.security.read_again(fleet, check_site(self._launch, fleet).host)
+        await self._site.provider.prepare(fleet.riders)
+        return needs_restart(self._site, fleet)
+
+    async def _read_again(self) -> str:
+        file, self._seen = FleetFile(self._file.path), None
+        with suppress(UserError):  # it is a concern, and must not keep a new certificate out
+            if (later := await self._look()) is not None:
+                return later
+        if file.shared not in ({}, self._file.shared, (edition := self._to_run(file)).settings):
+            raise UserError(f"{file.path} was edited, but this fleet's settings now come from `draftcell apply`")
+        return await self._take(file, edition)
+
+    async def _look(self) -> str | None:
+        """Bring the store's edition and this one into line. Returns what `_take` did, if that was needed."""
+        try:
+            if (mark := await self._store.mark(EDITION)) == self._seen:
+                return None
+            shelf, ours = Shelf(self._store, self._file.own), self._edition
+            found, problem, later = await shelf.read(), "", None
+            if shelf.holds(found, ours) or not (ours.id or found.value):
+                pass
+            elif not await self._is_our_store():
+                return None
+            elif found.edition and found.edition.follows(ours):
+                later = await self._take_newer(found.edition)
+            elif ours.id and found.sealed.id in ("", ours.id, *ours.past):
+                if await shelf.write(found, ours) and found.sealed.id != ours.id:
+                    logger.warning("%s: the record store had lost edition %s, and has it again", self._name, ours.id)
+            elif found.edition:
+                problem = f"edition {found.edition.id} was made with no knowledge of {ours.id}, which this server keeps"
+            else:
+                problem = f"its secret does not open edition {found.sealed.id}"
+        except StoreError:
+            return None
+        self._seen, self._problem = mark, problem and f"{problem}; run `draftcell apply`"
+        return later
+
+    async def _is_our_store(self) -> bool:
+        lineage, stamp = decoded(await self._store.read(LINEAGE), Lineage), read_stamp(self._launch.data)
+        return lineage is not None and stamp is not None and lineage.fleet == stamp.lineage.fleet
+
+    async def _take_newer(self, edition: Edition) -> str:
+        try:
+            return await self._take(FleetFile(self._file.path), edition)
+        except UserError as error:
+            self._problem = f"it cannot take edition {edition.id}: {error}"
+            raise
+
+    async def _take(self, file: FleetFile, edition: Edition) -> str:
+        fleet = file.fleet(edition)
+        pending = needs_restart(self._site, fleet)
+        if pending == "records" or (pending and not edition.id):
+            raise UserError(f"{pending}: changing this needs a restart")
+        later = await self._reload(until_restart(self._site, fleet))
+        self._file, self._edition, self._pending, self._seen = file, edition, pending, None
+        await self._keep()
+        me = fleet.server(self._name)
+        if pending and me and address(me) != address(self._site.server) and not self._unkept:
+            self._signals.restart()  # since no command could reach it now
+        return later
+
+    async def _keep(self) -> None:
+        try:
+            if self._edition.id and await asyncio.to_thread(_kept, self._path) != self._edition:
+                await asyncio.to_thread(write_durably, self._path, pack(self._edition))
+            self._unkept = ""
+        except OSError as error:
+            self._unkept = f"cannot write {self._path}, so it would restart with older settings: {error.strerror}"
+
+
+def _kept(path: Path) -> Edition | None:
+    try:
+        return unpack(path.read_bytes())
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
+        logger.warning("cannot read %s, so it will be written again: %s", path, error)
+        return None
+
+
+async def _check_program() -> None:
+    """A server of a newer release would shut all the others out of the store."""
+    command, pipe = (sys.executable, "-P", "-m", "draftcell", "--version"), asyncio.subprocess.PIPE
+    try:
+        child = await asyncio.create_subprocess_exec(*command, stdout=pipe, stderr=asyncio.subprocess.STDOUT)
+        said = (await child.communicate())[0].decode(errors="replace").strip().rpartition("\n")[2]
+    except OSError as error:
+        said = str(error)
+    if said != __version__:
+        raise UserError(f"it runs {__version__}, but what is installed says: {said}. A new release needs `upgrade`")

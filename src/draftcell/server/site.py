@@ -1,0 +1,65 @@
+"""What a server is started with."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from draftcell.errors import UserError
+from draftcell.net.credentials import is_loopback
+from draftcell.net.security import Security
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
+from draftcell.server.corpus import glance
+from draftcell.server.directory import check_file
+from draftcell.server.front.wire import Options
+from draftcell.server.provider import Provider
+from draftcell.settings import Fleet, ServerSettings, check_addresses
+
+
+@dataclass(frozen=True)
+class Launch:
+    fleet_file: Path
+    name: str
+    data: Path
+    listen: str | None = None
+    history: Path | None = None
+    via: dict[str, str] = field(default_factory=dict)  # peer's name to host:port
+    workers: int | None = None
+
+
+class Site:
+    """What every process of a server reads from the fleet file and the files that it names."""
+
+    def __init__(self, launch: Launch, fleet: Fleet, security: Security) -> None:
+        self.launch, self.fleet, self.security = launch, fleet, security
+        (self.server,) = [server for server in fleet.servers if server.name == launch.name]
+        self.host = launch.listen or self.server.host
+        self.provider = Provider(launch.name, security.credentials.riders, launch.data)
+        self.provider.start(fleet.riders)
+
+    def phone_options(self, fleet: Fleet) -> Options:
+        most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(self.fleet)
+        access = fleet.tls, fleet.origins, fleet.secret_file is not None
+        return Options(self.host, self.server.port, most_bytes, *access, fleet.download_mbit_s)
+
+
+def check_site(launch: Launch, fleet: Fleet) -> ServerSettings:
+    """Whether a server could start with these settings, as far as that can be told without loading its model."""
+    server = fleet.server(launch.name)
+    if server is None:
+        names = ", ".join(server.name for server in fleet.servers)
+        raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
+    if not fleet.records.etcd and Path(fleet.records.sqlite).resolve().is_relative_to(launch.data.resolve()):
+        raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
+    if fleet.corpus:
+        glance(fleet.corpus)
+    for path in fleet.publish.values():
+        check_file(Path(path))
+    check_addresses(fleet)
+    host, security = launch.listen or server.host, Security(fleet)
+    security.credentials.check_listening(host)
+    if not (fleet.tls or fleet.plaintext or is_loopback(host)):
+        raise UserError(f"on {host}, tokens and prompts would travel unencrypted: set [tls], or plaintext = true")
+    return server
+
+
+def most_padding(fleet: Fleet) -> int:
+    return max((cell.bytes_per_draft_token for cell in fleet.cells), default=0)
