@@ -57,5 +57,5 @@ Wrong sums in the store must not stop a failover. So a part counts as had once i
 
 - The set never shrinks. Each erasure also leaves a 2 kB revision of the sums in etcd, until that is compacted.
 - If one erasure's key is deleted by hand and the sums are not, nothing notices until a server lists that part.
-- A verifier's cache of tokenized prompts is not emptied, since every running reply would then be tokenized again ([the bug](bugs/erased-text-in-memory.md)).
+- A verifier's cache of tokenized prompts is not emptied, since every running reply would then be tokenized again. Its unused entries now lapse instead ([the bug](bugs/erased-text-in-memory.md)).
 - While a large set is being put back, the command's own write can keep losing to that. It then exits with 1.

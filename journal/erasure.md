@@ -60,4 +60,4 @@ standby in catch-up takes the clock before the watermark.
 
 If the record store and every disk are all put back to before the erasure, nothing is left that knows of it.
 
-Text may stay in memory, in a verifier's cache or a link's table of texts, until it is pushed out. No phone can reach it there.
+Text may stay in memory, in a verifier's cache or a link's table of texts, until it is pushed out. No phone can reach it there. It now [lapses within about a minute](bugs/erased-text-in-memory.md).

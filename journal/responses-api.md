@@ -20,7 +20,7 @@ I meant to keep nothing, since a gateway should be free to die. Then I read `@ai
 | Put the text in the id | It needs no state, but a stream names the id before the text exists. |
 | Keep responses in memory, for 15 minutes and up to 64 MiB | Chosen. It gives `previous_response_id` too. |
 
-Only the last was built. Its cost is that a restart, a second gateway or a long pause gives a 400, which says what to send. And `erase` does not reach a gateway's memory, as it does not reach a phone's ([the bug](bugs/erased-text-in-memory.md)).
+Only the last was built. Its cost is that a restart, a second gateway or a long pause gives a 400, which says what to send. And `erase` at first did not reach a gateway's memory, so the gateway now asks the cell before each use ([the bug](bugs/erased-text-in-memory.md)).
 
 A gateway's callers share one key, so only an id's 96 random bits keep one caller from another's text. At first a response, its items and its calls all had the same bits.
 A call's id, which goes to tools and logs, then gave away the id that recalls the whole conversation. Each is now drawn apart (e01118a). One caller can still crowd another's responses out, which gives the 400.

@@ -1,32 +1,61 @@
 # `erase` leaves text in the memory of gateways and verifiers
 
-State: open
+State: fixed
 
 Found by: the authors of the Responses API and of the set of erasures
 
 ## How it showed
 
 - After `erase ada` exited with 0, a gateway whose phone is `ada` still took the id of her earlier response as `previous_response_id`. That sends the whole conversation to the cell again, as a new session.
-  It needs the gateway's key and that id, within 15 minutes of the last turn.
-- A verifier of real text keeps the last 2,400 prompts that it has tokenized, however old they are. A plug-in's verifier and a hub's workers keep requests in the same way. No phone or command can read them.
+- A verifier of real text kept the last 2,400 prompts that it had tokenized, however old they were.
+
+Those were two of a kind. `tests/heap.py` walks all that an object can reach, and names each path to a given text or run of tokens. That and a reading of every cache found the rest:
+
+| Holder | What it kept | Now |
+| --- | --- | --- |
+| A gateway's responses | Whole conversations, for 15 minutes even if `retention_s` was shorter | It asks the cell |
+| A gateway's phones and their drafters | The last eight sessions, to quote from | The same answer empties them |
+| Memos of the real verifier and drafter, a plug-in, a worker and the stand-in | Thousands of requests | They lapse in 20 to 40 s |
+| A plug-in's counts of parts; the list of costly grammars | Requests, as keys | They hold digests |
+| A hub's owner, its workers and a plug-in's process | **The request of whoever first brought a shared prefix,** for as long as anybody used that prefix | Only a job that is checked leaves its request behind |
+| An idle plug-in's processes | The last call, and all that was to be forgotten with the next batch | They are told within a second |
+| A link's table of texts | 16 million characters, through any expiry | It is emptied each minute |
+| A phone's account | Its last reply, for as long as a link was open | It keeps the length of a reply that has stopped |
+| The server's guesses | Each seat's text, until the seat's next use | Zeroed with the seat |
+| The KV cache | Unused text for 300 s, even if `retention_s` was shorter | The shorter of the two |
 
 ## What caused it
 
-A gateway is a phone, and servers tell no phone of an erasure. The verifiers' caches are bounded only by their size, and are keyed by request, with no word of when a session ends.
+Each cache was bounded by its size alone. And a gateway is a phone, which no server tells of an erasure.
 
-## What is left
+## The gateway asks
 
-All of it. Restart a gateway to empty it, or send `store: false`.
-
-None of these was built:
+`Admit` names the erasures that came before the session, as the session itself does. A phone can send `Enquire` at any time, and gets its owner's erasures and the retention.
+A stored response notes each phone that has carried any of its conversation, and is used only after all of them have had a fresh answer. So a request that begins after `erase` has exited cannot use the text, and neither can one that finds no cell.
+Every 10 s, the phones that have any text ask too, so that it also leaves memory.
 
 | Option | Why not |
 | --- | --- |
-| Resume a response's session before its id is honoured | It would close the gateway's half. It adds a round trip to each turn, and needs the same phone of the pool, which may be busy. |
-| Empty the verifiers' caches at each erasure | Every running reply would be tokenized again, on the server's loop. |
+| Resume or quote the earlier session | It needs that phone's seat, which may be busy. And a finished session stays behind when the gateway moves to another station. |
+| Tell phones in `Status` | It saves the round trip. But an idle phone's link may be closed or late just when another phone of the pool sends the text. |
+| Replace a phone that has old text with a new one | A gateway with no token file draws a new name for each phone, and would no longer hear about the old one. |
+
+A denied phone can get no answer, and revoking usually comes before erasing. So its text counts as erased. That costs a conversation whose token has only run out, with an error that says what to send.
+
+## Caches lose text by themselves
+
+| Option | Why not |
+| --- | --- |
+| Empty them at each erasure | Every running reply would be tokenized again, on the server's loop. It does nothing for expiry. |
 | Drop a prompt when its session leaves the verifier's cache | It misses requests that were refused, or only read ahead by a standby. |
-| Drop prompts that nobody has used for a minute | It covers expiry too, and is the likeliest fix. A plug-in's standby relies on having read prompts ahead, so its failovers must be measured first. |
+| Key them weakly, by the request | A hub's owner gets a new object with each call, and so does any request with a layout. |
+| Let a plug-in's counts lapse too | Its tokenizer may take seconds, and a standby counts ahead for a failover. The counts are no text, so they stay, under a digest. |
+
+## What is left
+
+Freed memory is not overwritten, and that includes freed slots of a KV cache. What a plug-in's own code keeps after `forget` is up to it.
+A gateway that reaches no server keeps its text until it is too old. An app's own `Client` forgets only when it calls `forget_erased`.
 
 ## The tests
 
-`test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased` and `test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten` are expected to fail.
+`tests/sim/test_text_in_memory.py`, `test_forgetting.py` in `tests/gateway` and `tests/plugin`, `test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased`, and `test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten_or_refused`.

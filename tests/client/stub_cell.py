@@ -14,6 +14,7 @@ class StubCell:
         self.answer = None  # takes a ticket, and gives what to send in place of an admission
         self.denial = None
         self.revoked = set()
+        self.retention_s, self.erasures = 900, {}  # by phone
         self.heard, self.urls, self.peers = [], [], []
         self._listeners = []
 
@@ -61,6 +62,7 @@ class Peer:
         message = wire.from_phone.decode(data)
         self.cell.heard.append(message)
         if isinstance(message, wire.Hello):
+            self.phone = message.credential
             if self.cell.denial:
                 self.link.close(wire.DENIED + self.cell.denial)
             elif message.credential in self.cell.revoked:
@@ -69,6 +71,8 @@ class Peer:
         elif isinstance(message, wire.Ask | wire.Resume):
             self.closed("")
             self.task = asyncio.create_task(self.recite(message.ticket, getattr(message, "position", 0)))
+        elif isinstance(message, wire.Enquire):
+            self.send(wire.Kept(message.serial, self.cell.retention_s, self.cell.erasures.get(self.phone, ())))
         elif isinstance(message, wire.Leave):
             self.closed("")
 
@@ -81,7 +85,7 @@ class Peer:
         if cell.answer:
             self.send(cell.answer(ticket))
             return
-        self.send(wire.Admit(ticket, bytes(12)))
+        self.send(wire.NamingAdmit(ticket, bytes(12), cell.erasures.get(self.phone, ())))
         while position < len(cell.reply):
             await asyncio.sleep(0.002)
             if tokens := cell.reply[: cell.stall_at][position : position + cell.run]:

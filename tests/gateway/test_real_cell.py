@@ -188,7 +188,6 @@ async def test_the_stand_in_obeys_what_it_can_and_refuses_the_rest_by_name(tmp_p
                 await ask(extra_body={name: value})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/erased-text-in-memory.md")
 @in_loop
 async def test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased(tmp_path):
     (tokens := tmp_path / "tokens").write_text("ada\n")
@@ -203,3 +202,5 @@ async def test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased(tmp_pat
             assert b"sessions erased: 1" in await erase.stdout.read()
         with pytest.raises(openai.BadRequestError, match="does not hold"):
             await ask(previous_response_id=first.id)
+        later = await ask()
+        assert (await ask(previous_response_id=later.id)).usage.input_tokens > later.usage.input_tokens

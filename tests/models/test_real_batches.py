@@ -4,13 +4,17 @@ import os
 import random
 import subprocess
 import sys
+from functools import partial
 from itertools import pairwise
 
 import pytest
+from heap import brief_memos, holders, outside_the_package  # noqa: F401
 from model_tools import Bench, Session, save_tiny_model
 from msgspec.structs import replace
+from real_fleet import until
 
 from draftcell.models.base import Job
+from draftcell.models.memo import digest
 from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Request
 
@@ -146,8 +150,11 @@ def test_only_public_blocks_are_shared_between_phones(tiny):
     assert first[0] == second[0] and first[1].key != second[1].key
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/erased-text-in-memory.md")
-def test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten(runner, tmp_path):
-    bench = Bench(runner, save_tiny_model(tmp_path))
-    bench.verifier.forget(bench.alone(Request("Next train?", 0, 2)).id)
-    assert not bench.verifier._prompt.cache_info().currsize
+def test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten_or_refused(runner, tmp_path, brief_memos):  # noqa: F811
+    bench, request = Bench(runner, save_tiny_model(tmp_path)), Request("A private question", 0, 2)
+    session, tokens = bench.alone(request), bench.verifier.text.encode(request.prompt)[1:]
+    bench.verifier.objection(replace(request, seed=1))
+    held = partial(holders, (bench.verifier, digest), "A private", tokens, beyond=outside_the_package)
+    assert held()
+    bench.verifier.forget(session.id)
+    until(lambda: not held())

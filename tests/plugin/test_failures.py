@@ -26,6 +26,7 @@ from draftcell.models.base import CRASHES, Job, Part, Verdict
 from draftcell.models.chats import rendered
 from draftcell.models.conformance import verify
 from draftcell.models.load import for_many_users
+from draftcell.models.memo import digest
 from draftcell.models.plugin import ChatMessage, EngineError
 from draftcell.models.plugin.child import Child
 from draftcell.models.plugin.splits import Splits
@@ -187,7 +188,7 @@ def test_a_reading_process_that_is_killed_or_stopped_costs_no_request(engine, nu
         assert await vet(verifier, Request("Hello", 0, 9)) == ""
         assert await verify(verifier, [job("Hello")]) == [FIRST]
         await asyncio.to_thread(until, partial(verifier.at_hand, SLOW_TO_READ))
-        assert SLOW_TO_READ in verifier._splits._kept
+        assert digest(SLOW_TO_READ) in verifier._splits._kept
 
     engine.run(script)
 
@@ -301,7 +302,7 @@ def test_prompts_that_are_read_ahead_need_no_count_later_though_one_before_them_
     async def script(verifier):
         saved, short = replace(SLOW_TO_READ, layout=Layout((5,), 0)), Request("parts is slow", 0, 9)
         requests = Request("parts exits", 0, 9), saved, short
-        while short not in verifier._splits._kept:
+        while digest(short) not in verifier._splits._kept:
             verifier.read_ahead((b"%d" % number, request) for number, request in enumerate(requests))
             await asyncio.sleep(0.01)
         engine.order("parts waits")

@@ -19,11 +19,12 @@ from draftcell.protocol.admin import CellStatus, Role, StoredSession
 from draftcell.protocol.lending import Lent, Offer, Stock
 from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, SPARE_PINGS, STATUS_EVERY_S
 from draftcell.protocol.peer import Condition, Member
-from draftcell.protocol.phone import Alive, FromPhone, Status, encode_status
+from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Status, encode, encode_status
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings
 from draftcell.uplink.rates import Rates
@@ -280,6 +281,9 @@ class Cell:
             self.relay.open(connection)
         if type(message) is Alive and message.stamp is None and not message.lost:
             self._send_status(connection, now)  # the phone wants to know whether its radio works
+        elif type(message) is Enquire:
+            erasures = self.context.copy.table.erasures.ids(owner(connection.phone))
+            connection.send(encode(Kept(message.serial, self._resources.fleet.retention_s, tuple(erasures))))
 
     def departed(self, connection: PhoneConnection) -> None:
         self.relay.end(connection)

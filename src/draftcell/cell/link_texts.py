@@ -25,6 +25,9 @@ class LinkTexts:
         self._numbers: dict[str, int] = {}
         self._count = self._chars = self._uses = 0
 
+    def __bool__(self) -> bool:
+        return bool(self._texts)
+
     def encode(self, message: PeerMessage) -> bytes:
         self._forget_at(message)
         uses, packed = self._uses, _map_requests(message, self._pack_request)
@@ -37,7 +40,7 @@ class LinkTexts:
         return _map_requests(message, lambda request: _map_blocks(request, self._unpack))
 
     def _forget_at(self, message: PeerMessage) -> PeerMessage:
-        """The table does not know whose texts it has, so an erasure empties it."""
+        """The table does not know whose texts it has, so any news of erasures empties it."""
         if isinstance(message, ErasureNews):
             self._texts, self._numbers, self._chars = OrderedDict(), {}, 0
         return message

@@ -109,6 +109,7 @@ class Node:
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
         self.resources.fleet, self.resources.surviving = fleet, surviving(fleet)
+        self.resources.prefill.cache.retention_s = fleet.retention_s
         links = (link for cell in self.cells.values() for link in cell.links())
         self._listener.rename(fleet.prefixes, links)
         self._peers.reload(fleet)

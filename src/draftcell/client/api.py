@@ -4,6 +4,7 @@ import asyncio
 import math
 import ssl
 from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
 from typing import Self
 
 from msgspec import Struct
@@ -22,10 +23,13 @@ from draftcell.models.text import ReplyText, Text
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import Finish, Request
+from draftcell.protocol.phone import Enquire, Finish, Kept, Request, encode
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
 LOOK_EVERY_S = 0.01
+ENQUIRY_GAP_S = 0.02  # which keeps well within a link's rate of messages
+ENQUIRE_AGAIN_S = 1.0
+USUALLY_KEPT, NOTHING_KEPT = Kept(0, 900, ()), Kept(0, 0, ())
 
 
 class Update(Struct):
@@ -73,6 +77,11 @@ class Reply(Listener):
     def accepted(self) -> int:
         """How many of the final tokens this phone had drafted and sent."""
         return self._session.draft.accepted
+
+    @property
+    def erasures(self) -> tuple[bytes, ...]:
+        """For `Kept.spares`, once it is admitted."""
+        return self._session.erasures
 
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
@@ -209,6 +218,9 @@ class Client:
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         token = credential if isinstance(credential, str) else Renewable(credential)
         self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
+        self._phone.told = self._told
+        self._kept, self._answered, self._enquiring = USUALLY_KEPT, asyncio.Event(), asyncio.Lock()
+        self._enquiries, self._enquire_at = 0, 0.0
 
     @classmethod
     async def connect(
@@ -249,17 +261,66 @@ class Client:
 
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""
+        async with self._patiently():
+            await self._link()
+        return dict(self._phone.quoter.prefixes.texts)
+
+    @property
+    def holds_text(self) -> bool:
+        return self._phone.holds_text
+
+    async def forget_erased(self) -> Kept:
+        """Ask the cell what it still keeps of this phone's sessions, and drop the client's own copies of the rest.
+
+        The answer covers every erasure that ended before the call. A phone that is denied drops all of its text.
+        """
+        first = self._enquiries + 1
+        try:
+            async with self._patiently(), self._enquiring:
+                while self._kept.serial < first:
+                    await self._enquire()
+        except DeniedError:
+            self._phone.forget(NOTHING_KEPT)
+            raise
+        finally:
+            self._phone.forget(self._kept)
+            if self._phone.session is None:
+                self._reply = None
+        return self._kept
+
+    async def _enquire(self) -> None:
+        await asyncio.sleep(max(self._enquire_at - self._clock.time(), 0))
+        await self._link()
+        self._enquiries, self._enquire_at = self._enquiries + 1, self._clock.time() + ENQUIRY_GAP_S
+        self._answered.clear()
+        self._phone.links.send(encode(Enquire(self._enquiries)))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ENQUIRE_AGAIN_S):
+                await self._answered.wait()
+
+    def _told(self, kept: Kept) -> None:
+        if kept.serial > self._kept.serial:
+            self._kept = kept
+            self._answered.set()
+
+    async def _link(self) -> None:
+        phone = self._phone
+        while phone.links.primary is None:
+            self._check_open()
+            if phone.denial is not None and phone.denial_is_final:
+                raise DeniedError(phone.denial)
+            phone.links.need(True)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    @asynccontextmanager
+    async def _patiently(self) -> AsyncIterator[None]:
         self._check_open()
         phone = self._phone
-        phone.denial = None
+        if phone.session is None:
+            phone.denial = None
         try:
             async with awake_timeout(self._patience_s):
-                while phone.links.primary is None:
-                    if phone.denial is not None and phone.denial_is_final:
-                        raise DeniedError(phone.denial)
-                    phone.links.need(True)
-                    await asyncio.sleep(LOOK_EVERY_S)
-                    self._check_open()
+                yield
         except TimeoutError:
             if phone.denial is not None:
                 raise DeniedError(phone.denial) from None
@@ -267,7 +328,6 @@ class Client:
         finally:
             if phone.session is None:
                 phone.links.need(False)
-        return dict(phone.quoter.prefixes.texts)
 
     def split(self, text: str) -> tuple[tuple[str, ...], str]:
         """A prefix and a prompt for a text that may carry on one of this phone's, or begin with a named prefix."""

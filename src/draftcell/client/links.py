@@ -21,7 +21,7 @@ from draftcell.client.addresses import is_encrypted, no_weaker
 from draftcell.client.lookout import QUIET_S, Lookout
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import DENIED, Ack, Admit, Alive, Error, Prefixes, Refuse, Status, encode, to_client
+from draftcell.protocol.phone import DENIED, Ack, Admit, Alive, Error, Kept, Prefixes, Refuse, Status, encode, to_client
 
 TICK_S = 0.5
 BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
@@ -55,6 +55,8 @@ CALL, LOST = encode(Alive()), encode(Alive(lost=True))
 
 
 class Owner(Protocol):
+    told: Callable[[Kept], object]
+
     def switched(self) -> None:
         """There is a new primary link or epoch, which knows nothing of what was sent before."""
 
@@ -222,6 +224,8 @@ class Links:
             return
         if isinstance(message, Prefixes):
             self._owner.offered(message)
+        elif isinstance(message, Kept):
+            self._owner.told(message)
         elif not isinstance(message, Status):
             if line is self._last_primary and not isinstance(message, Ack):
                 self.asking_bytes, self._unproven = 0, False

@@ -1,6 +1,7 @@
 """A phone: its links, its drafter and one session at a time. Plain callbacks, so the simulator runs it too."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from urllib.parse import urlsplit
 
@@ -14,11 +15,12 @@ from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.text import Text
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Leave, Prefixes, Refuse, Request, encode
+from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Kept, Leave, Prefixes, Refuse, Request, encode
 
 TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
 BY_DATE = "the token has expired", "the token's exp", "the token's iat"  # and when it rests on the server's clock
 LEAVE = encode(Leave())
+BLANK = Request("Hello", 0, 1)
 LEAVE_AFTER_S = 0.2  # a phone that asks again sooner keeps its seat, and saves a message
 
 
@@ -68,6 +70,7 @@ class Phone:
         self.cell = cell
         self.denial: str | None = None  # the latest since there was a primary
         self.denial_is_final = False
+        self.told: Callable[[Kept], object] = lambda kept: None
         self._clock = clock
         self._network = network
         self._drafter = drafter
@@ -75,7 +78,7 @@ class Phone:
         self._pace = Pace()
         self._ticket = 0
         self._latest: Session | None = None
-        self._shown: Request | None = None  # the last that got tokens. An app's retry may still call it new.
+        self._shown: int | None = None  # the hash of the last request that got tokens. A retry may still call it new.
         self.links = self._link_to(servers, cell)
 
     @property
@@ -83,14 +86,30 @@ class Phone:
         """The unfinished session, if there is one."""
         return None if self._latest is None or self._latest.over else self._latest
 
+    @property
+    def holds_text(self) -> bool:
+        return self._latest is not None or bool(self.quoter.earlier)
+
+    def forget(self, kept: Kept) -> None:
+        """Drop what it has of sessions that are over, and that the cell has erased or may have expired."""
+        now, latest, drafter = self._clock.time(), self._latest, self._drafter
+        self.quoter.earlier = [each for each in self.quoter.earlier if kept.spares(each.erasures, now - each.at)]
+        if latest is not None and latest.over and not kept.spares(latest.erasures, now - latest.advanced_at):
+            self._latest = None
+            with suppress(Exception):  # a drafter keeps its text until it is given another, and may fail at any call
+                if isinstance(drafter, RankedDrafter):
+                    drafter.guess(BLANK, (), (), lambda guesses: None)
+                else:
+                    drafter.begin(BLANK, (), lambda token: None)
+
     def ask(self, request: Request, listener: Listener, new: bool = False) -> Session:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
         check_request(request)
         self.denial = None
         if self._latest is not None and self._latest.tokens:
-            self._shown = self._latest.request
-        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and request != self._shown)
+            self._shown = hash(self._latest.request)
+        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and hash(request) != self._shown)
         session = Session(self._clock, self.links, self._drafter, self._pace, *asking, request, listener)
         self._latest = session
         try:

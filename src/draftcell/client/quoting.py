@@ -20,6 +20,8 @@ class Earlier(NamedTuple):
     id: bytes
     blocks: tuple[str, ...]
     tokens: Sequence[int]
+    erasures: tuple[bytes, ...]
+    at: float
 
 
 class Quoter:
@@ -30,10 +32,12 @@ class Quoter:
         self.earlier: list[Earlier] = []  # the latest first
         self._text = text
 
-    def remember(self, session: bytes, request: Request, tokens: Sequence[int]) -> None:
+    def remember(
+        self, session: bytes, request: Request, tokens: Sequence[int], erasures: tuple[bytes, ...] = (), at: float = 0.0
+    ) -> None:
         """A turn takes the place of those that it continues, so that one conversation pushes out no other."""
         others = [each for each in self.earlier if each.blocks != request.prefix[: len(each.blocks)]]
-        self.earlier = [Earlier(session, request.blocks, tokens), *others][:SESSIONS_KEPT]
+        self.earlier = [Earlier(session, request.blocks, tokens, erasures, at), *others][:SESSIONS_KEPT]
 
     def split(self, text: str) -> tuple[tuple[str, ...], str]:
         """A prefix and a prompt for a text that may carry on an earlier one, or begin with a named prefix."""

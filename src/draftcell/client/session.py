@@ -22,6 +22,7 @@ from draftcell.protocol.phone import (
     Ask,
     Error,
     Finish,
+    NamingAdmit,
     Refuse,
     Request,
     Resume,
@@ -93,6 +94,7 @@ class Session:
         self.ticket = next_ticket()
         self.request = request
         self.id: bytes | None = None  # known once admitted
+        self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
         self.tokens: list[int] = []  # final
         self.finish = Finish.NOT_YET
         self.over = False
@@ -220,7 +222,8 @@ class Session:
             self.draft.unsend()
         if self.id is None:
             self.id = admit.session
-            self._quoter.remember(admit.session, self.request, self.tokens)
+            self.erasures = admit.erasures if isinstance(admit, NamingAdmit) else ()
+            self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, self._clock.time())
             self._listener.admitted()
 
     def _take(self, ack: Ack, by_primary: bool) -> None:

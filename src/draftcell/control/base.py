@@ -105,6 +105,8 @@ class Controller:
     def unseat(self, seat: int, now: float) -> None:
         self.stop(seat, now)
         self.seated[seat] = False
+        self.drafts[seat].clear()
+        self.guesses.unseat(seat)
 
     def start(self, seat: int, now: float, remaining: int, waited_s: float) -> Order:
         """The seat's session begins or resumes, with no draft in hand. Until `stop`, it wants turns."""

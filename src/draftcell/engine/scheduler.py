@@ -18,9 +18,10 @@ from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
-from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, Error, stamp
+from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, Error, NamingAdmit, stamp
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
+from draftcell.sessions.erasures import ID_BYTES, unpack
 from draftcell.sessions.table import Session
 
 Turn = tuple[Seat, Job]
@@ -75,7 +76,8 @@ class CellScheduler:
             self.deadlines.started(seat.number, excused_s)
             self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
-        self.outbox.post(connection, Admit(seat.ticket, session.id))
+        admit, named = (seat.ticket, session.id), tuple(unpack(session.named, ID_BYTES))
+        self.outbox.post(connection, NamingAdmit(*admit, named) if named else Admit(*admit))
         self._acks.write(seat, order, now, stamp(now))
 
     def stop(self, seat: Seat, now: float) -> None:

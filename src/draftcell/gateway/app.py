@@ -29,7 +29,7 @@ from draftcell.gateway.metrics import OK, Call, Metrics
 from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
 from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
-from draftcell.gateway.responses.memory import Memory
+from draftcell.gateway.responses.memory import Conversation, Memory
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
 from draftcell.protocol.phone import Request
@@ -54,6 +54,7 @@ class Asked(NamedTuple):
     prompt_tokens: int
     shape: Callable[[Source], Answer]
     names: dict[str, str]  # what the caller's API calls the fields of `body`
+    conversation: Conversation
 
 
 class Gateway:
@@ -104,10 +105,12 @@ class Gateway:
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
+        forgetting = asyncio.create_task(self._memory.keep_forgetting(self._pool.holding_text))
         try:
             async with listen(cast("web.Server", runner.server), host, port, tls) as bound:
                 yield bound
         finally:
+            forgetting.cancel()
             self._pool.close()
             await runner.cleanup()
 
@@ -171,6 +174,7 @@ class Gateway:
             data = await http.read()
             reader = self._readers[len(data) > SHORT_BODY_BYTES]
             asked = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
+            await asked.conversation.confirm()
             return await self._pool.run(asked.request.text, partial(self._ask, http, asked, call))
         except (ApiError, ClientError, web.HTTPClientError) as cause:
             error = _api_error(http, cause)
@@ -187,13 +191,13 @@ class Gateway:
     def _read(self, kind: Kind, data: bytes) -> Asked:
         """It can take seconds, so it must not run on the loop."""
         shape: Callable[[Source], Answer] = Completion
-        usual, names = COMPLETION_TOKENS, {}
+        usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory)
         try:
             body = kind.parse(data)
             self._check_model(body.model)
             if isinstance(body, ResponseBody):
-                history = body.history(self._memory)
-                shape, usual = partial(Response, body, history, self._memory), RESPONSE_TOKENS
+                history = body.history(conversation)
+                shape, usual = partial(Response, body, history, conversation), RESPONSE_TOKENS
                 body, names = body.chat(history), CHAT_NAMES
             request = body.request(self._text, self._max_tokens or usual)
             if reason := objection(request):
@@ -205,10 +209,11 @@ class Gateway:
             raise error.renamed(names) from None
         if (most := self._context_tokens) is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
-        return Asked(body, replace(request, stop=()) if body.structured() else request, prompt_tokens, shape, names)
+        request = replace(request, stop=()) if body.structured() else request
+        return Asked(body, request, prompt_tokens, shape, names, conversation)
 
     async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
-        body, request, prompt_tokens, shape, names = asked
+        body, request, prompt_tokens, shape, names, conversation = asked
         if not request.prefix:
             prefix, prompt = client.split(request.prompt)
             request = replace(request, prefix=prefix, prompt=prompt)
@@ -228,6 +233,7 @@ class Gateway:
                 await call.reply.admission()
             except RequestError as error:
                 raise from_client(error, body.grammar_field()).renamed(names) from None
+            conversation.origins.add((client, call.reply.erasures))
             answer = shape(
                 Source(call.reply, body, self._name, prompt_tokens, self._text.controls.values(), call.began)
             )

@@ -46,6 +46,9 @@ class Pool:
         busy = len(self._clients) - len(self._idle)
         return {"busy": busy, "free": self._size - busy, "denied": len(self._denied), "waiting": self._waiting}
 
+    def holding_text(self) -> list[Client]:
+        return [client for client in self._clients if client.holds_text]
+
     async def reaches_cell(self) -> bool:
         """Whether a serving primary has let one of the phones in. Idle phones do not dial, so one is made to."""
         if not self._linked():

@@ -62,6 +62,10 @@ class Guesses:
         """The seat's turn will have no verdict."""
         self.checking.pop(seat, None)
 
+    def unseat(self, seat: int) -> None:
+        if self._merger is not None:
+            self._merger.drop(seat)
+
     def learn(self, seats: list[int], matched: int, checked: int) -> dict[int, int]:
         """These seats' verdicts are committed. Returns by seat how many tokens the server would have matched alone."""
         turns = [(seat, session) for seat in seats if (session := self.checking.pop(seat, None)) is not None]

@@ -90,6 +90,10 @@ class Merger:
             corpus.weights = first_weights()
         return list(table[:, SIZE].tolist())
 
+    def drop(self, seat: int) -> None:
+        self.seats.text[seat] = self.seats.seen[seat] = self.seats.draft[seat] = 0
+        self._copied[seat] = b"", 0
+
     def _copy(self, seat: int, session: Session) -> None:
         prompt = self.corpus.encode(session.head.request.text[-PROMPT_CHARS:])
         batches.begin(self.seats, seat, np.array(prompt, np.int32), np.array(session.tokens[-WINDOW:], np.int32))

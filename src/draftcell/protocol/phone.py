@@ -212,6 +212,12 @@ class Leave(Message, tag=5):
     """Give up the seat. The session stays resumable."""
 
 
+class Enquire(Message, tag=10):
+    """Any server answers with `Kept`. It needs no seat, and does not disturb a session."""
+
+    serial: Count
+
+
 class Status(Message, tag=16):
     """Sent in answer to hello, on every change, and as the heartbeat of a quiet link."""
 
@@ -229,6 +235,12 @@ class Status(Message, tag=16):
 class Admit(Message, tag=17):
     ticket: int
     session: bytes
+
+
+class NamingAdmit(Admit, tag=17):
+    """Sent only to a phone that has ever been erased."""
+
+    erasures: tuple[bytes, ...] = ()  # the ids of those that were known when the session was made, and so spare it
 
 
 class Ack(Message, tag=18):
@@ -282,10 +294,21 @@ class Found(Message, tag=25):
     files: dict[str, File]  # each is at the URL that was dialled, with ?file=SHA256
 
 
+class Kept(Message, tag=26):
+    """What a phone needs to forget its own copies of text when the cell does."""
+
+    serial: int
+    retention_s: int
+    erasures: tuple[bytes, ...]  # the id of each erasure of this phone
+
+    def spares(self, named: tuple[bytes, ...], age_s: float) -> bool:
+        return age_s < self.retention_s and set(self.erasures).issubset(named)
+
+
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
 
-FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave
-ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error
+FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire
+ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error | Kept
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
@@ -294,7 +317,7 @@ encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
 to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
 to_client: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(
-    Status | Prefixes | Admit | TreeAck | Refuse | Error
+    Status | Prefixes | NamingAdmit | TreeAck | Refuse | Error | Kept
 )
 
 

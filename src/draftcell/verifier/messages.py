@@ -9,7 +9,7 @@ class Row(Struct, array_like=True, gc=False):
     """A `Job`. It carries the whole reply, so the owner keeps no copy that could differ from the worker's."""
 
     session: bytes
-    request: Request | None  # None if it is the one last sent under that key
+    request: Request | None  # None if it is that of the last row under that key, which was checked
     tokens: bytes
     draft: list[int]
     parents: list[int] | None  # None for a chain

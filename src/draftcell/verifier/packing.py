@@ -37,7 +37,8 @@ class Tenant:
 
     tag: bytes  # ends its sessions' keys, since two workers may have one session, and know nothing of each other
     answer: Callable[[Verified], object]
-    known: dict[bytes, tuple[bytes, Request, SharedPart | None]] = field(default_factory=dict)
+    known: dict[bytes, tuple[bytes, SharedPart | None]] = field(default_factory=dict)
+    requests: dict[bytes, Request] = field(default_factory=dict)  # that its next rows may leave out
     unanswered: "deque[Pending]" = field(default_factory=deque)
 
 
@@ -91,7 +92,9 @@ class Packer:
         """False if the batch may need one of those keys, since a drop would reach the verifier before it."""
         if batch.jobs and any(key in batch.jobs or key in self._parts for key in pending.forgotten):
             return False
-        for key, _, part in filter(None, (pending.tenant.known.pop(name, None) for name in pending.forgotten)):
+        for name in pending.forgotten:
+            pending.tenant.requests.pop(name, None)
+        for key, part in filter(None, (pending.tenant.known.pop(name, None) for name in pending.forgotten)):
             if part is not None:
                 part.holders -= 1
                 if part.holders:
@@ -108,7 +111,7 @@ class Packer:
         for row in pending.rows[first:]:
             if row.request is not None:
                 self._learn(tenant, row.session, row.request, row.check)
-            key, request, part = tenant.known[row.session]
+            (key, part), request = tenant.known[row.session], tenant.requests[row.session]
             cached, prefill = row.cached, row.prefill
             if part is not None:
                 cached, prefill = part.held, cached + prefill - part.held
@@ -122,6 +125,8 @@ class Packer:
                 places.append(place)
                 if part is not None:
                     part.held += prefill
+            if not row.check:
+                del tenant.requests[row.session]
             place += 1
         if places:
             batch.spans.append((pending, places))
@@ -131,11 +136,12 @@ class Packer:
         return place == len(pending.rows)
 
     def _learn(self, tenant: Tenant, name: bytes, request: Request, checked: bool) -> None:
-        if (before := tenant.known.get(name)) is not None:
-            tenant.known[name] = before[0], request, before[2]
-        elif not checked and any(part.key == name for part in self._verifier.parts(b"", request)):
+        tenant.requests[name] = request
+        if name in tenant.known:
+            return
+        if not checked and any(part.key == name for part in self._verifier.parts(b"", request)):
             part = self._parts.setdefault(name, SharedPart())
             part.holders += 1
-            tenant.known[name] = name, request, part
+            tenant.known[name] = name, part
         else:
-            tenant.known[name] = name + tenant.tag, request, None
+            tenant.known[name] = name + tenant.tag, None

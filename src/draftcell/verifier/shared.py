@@ -104,7 +104,7 @@ class SharedVerifier:
         self.asked_at: float | None = None  # for terms that have not come yet
         self._port = port
         self._clock = clock
-        self._requests: dict[bytes, Request] = {}
+        self._requests: dict[bytes, Request | None] = {}
         self._forgotten: list[bytes] = []
         self._waiting: deque[tuple[float, Callable[[Verified], object]]] = deque()
         self._ended_at = self._review_at = 0.0
@@ -122,9 +122,8 @@ class SharedVerifier:
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         rows, sent = [], self._requests
         for job in jobs:
-            request = None
-            if sent.get(job.session) is not job.request:
-                request = sent[job.session] = job.request
+            request = None if sent.get(job.session) is job.request else job.request
+            sent[job.session] = job.request if job.check else None  # a shared part outlasts the rider who brought it
             reply = array(TOKEN_TYPE, job.tokens[: job.position]).tobytes()
             parents = None if job.parents is CHAIN else list(job.parents)
             rows.append(Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check))
@@ -132,7 +131,8 @@ class SharedVerifier:
         self._send(rows)
 
     def forget(self, session: bytes) -> None:
-        if self._requests.pop(session, None) is not None:
+        if session in self._requests:
+            del self._requests[session]
             self._forgotten.append(session)
 
     def verified(self, verified: Verified) -> None:

@@ -12,6 +12,7 @@ from draftcell.sessions.erasures import Erasures, from_part
 
 MOST_PASSED_BYTES = 100 * ERASURE_BYTES  # for more, the sums are shorter
 MOST_HELD = 1000  # messages. Any may be lost.
+TEXTS_KEPT_S = 60.0  # by a link, which hears of no expiry
 
 
 @dataclass
@@ -30,12 +31,17 @@ class ErasureLinks:
         self._erasures = erasures
         self._peers = peers
         self._ahead: dict[str, Ahead] = {}
+        self._empty_at = peers.clock.time() + TEXTS_KEPT_S
         self._deliver, peers.receive = peers.receive, self._receive
         erasures.listeners.insert(0, self._pass_on)  # before anything that the others may send
         peers.opening = lambda: [ErasureNews(0, sums=erasures.sums)] if erasures else []
 
     def tick(self, now: float) -> None:
         peers = self._peers
+        if now >= self._empty_at:
+            self._empty_at = now + TEXTS_KEPT_S
+            for name in [name for name, link in peers.outbound.items() if link.texts]:
+                peers.send_to(name, ErasureNews(0), one_off=True)
         for name, ahead in list(self._ahead.items()):
             if name not in peers.inbound:
                 del self._ahead[name]

@@ -46,6 +46,7 @@ class Cache:
         self.most_keys = verifier.cache_sequences
         self.held = 0
         self.token_s = 0.0  # what it costs to prefill a dropped token again
+        self.retention_s = inf  # which no text may outlast
         self.texts: dict[CachedText, None] = {}
         self._verifier = verifier
         self._entries: dict[bytes, Entry] = {}
@@ -96,8 +97,9 @@ class Cache:
 
     def sweep(self, now: float) -> None:
         """Forget the entries that nothing uses."""
+        kept_s = min(UNUSED_KEPT_S, self.retention_s)
         for entry in reversed(list(self._entries.values())):
-            if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + UNUSED_KEPT_S):
+            if not (entry.children or entry.texts) and (not entry.held or now > entry.used_at + kept_s):
                 self._remove(entry)
 
     def trim(self, now: float) -> None:

@@ -19,6 +19,7 @@ from draftcell.sessions.texts import DIGEST_CHARS
 
 SERVER_PART = 0.05
 LEAST_VERIFIER_PART = 0.1  # a phone has an equal part with the others that are seated, or else this
+SWEEP_EVERY_S = 20.0
 AHEAD_S = 5.0  # of earnings, that a phone may spend in advance
 REFUSE_EVERY_S = RETRY_RESUME_S  # the soonest that a phone is told to retry. One that is quicker waits for its answer.
 
@@ -59,6 +60,7 @@ class Account:
         self._links_paid_at = self._prefilled_at = self._price_s = 0.0
         self._reply: Sized = ()  # that its seat last held
         self._charged = 0  # of that reply's tokens
+        self._swept = -1  # its length at the last sweep
         self._moved_in: bytes | None = None  # a session whose storing is paid for, until its seat
 
     @property
@@ -105,7 +107,7 @@ class Account:
             self.prefill_paid_at, self._prefilled_at = max(self.prefill_paid_at, now) + self._price_s, now
         self.settle(now)
         self.charge((len(session.tokens) - position) * TOKEN_BYTES * READ_BYTE_S, now)
-        self._reply, self._charged = session.tokens, len(session.tokens)
+        self._reply, self._charged, self._swept = session.tokens, len(session.tokens), -1
 
     def moved_in(self, session: Session, now: float) -> None:
         """A move pays for storing once, whether or not it gets a seat. Twice could hold the next one up for 5 s."""
@@ -124,6 +126,12 @@ class Account:
         self.charge((len(self._reply) - self._charged) * TOKEN_BYTES * STORED_BYTE_S, now)
         self._charged = len(self._reply)
 
+    def sweep(self) -> None:
+        """Keep only the length of a reply that has stopped, since a link may long outlast its text."""
+        if len(self._reply) == self._swept:
+            self._reply = range(self._swept)
+        self._swept = len(self._reply)
+
 
 class Accounts:
     """Owns a server's accounts. One outlasts its phone's links until it is paid, so dialling again clears no debt."""
@@ -131,6 +139,7 @@ class Accounts:
     def __init__(self) -> None:
         self._accounts: dict[str, Account] = {}
         self._unlinked: dict[str, Account] = {}
+        self._sweep_at = 0.0
 
     def link(self, phone: str) -> Account:
         self._unlinked.pop(phone, None)
@@ -152,5 +161,9 @@ class Accounts:
         self.unlink(phone, now)
 
     def tick(self, now: float) -> None:
+        if now >= self._sweep_at:
+            self._sweep_at = now + SWEEP_EVERY_S
+            for account in self._accounts.values():
+                account.sweep()
         for phone in [phone for phone, account in self._unlinked.items() if account.clear_at <= now]:
             del self._accounts[phone], self._unlinked[phone]

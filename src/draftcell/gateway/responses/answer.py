@@ -11,7 +11,7 @@ from draftcell.gateway.errors import ApiError
 from draftcell.gateway.events import event
 from draftcell.gateway.responses.body import ResponseBody
 from draftcell.gateway.responses.items import Turn
-from draftcell.gateway.responses.memory import Memory
+from draftcell.gateway.responses.memory import Conversation
 from draftcell.models.tools import Delta
 
 ECHOED = (
@@ -25,10 +25,10 @@ Step = tuple[str, Json]  # an event's type after "response.", and its fields
 class Response(Answer):
     """Its output is a message, then an item for each call. Only the last item is ever open."""
 
-    def __init__(self, body: ResponseBody, history: list[Turn], memory: Memory, source: Source) -> None:
+    def __init__(self, body: ResponseBody, history: list[Turn], conversation: Conversation, source: Source) -> None:
         super().__init__(source)
         self._history = history
-        self._memory = memory if body.store else None
+        self._conversation = conversation if body.store else None
         self._output: list[Json] = []
         self._open: list[Delta] = []
         self._numbers = count()
@@ -117,11 +117,11 @@ class Response(Answer):
             "output_tokens_details": {"reasoning_tokens": 0},
             "total_tokens": prompt + reply,
         }
-        if self._memory is not None:
+        if self._conversation is not None:
             turns = msgspec.convert(self._output, list[Turn])
-            self._memory.keep(str(self._head["id"]), self._history + turns)
+            self._conversation.keep(str(self._head["id"]), self._history + turns)
             for turn in turns:
-                self._memory.keep(turn.id, [turn])
+                self._conversation.keep(turn.id, [turn])
         yield status, {"response": self._head}
 
     def _item(self) -> Json:

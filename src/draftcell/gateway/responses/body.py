@@ -9,7 +9,7 @@ from draftcell.gateway.bodies import MAX_BODY_BYTES, ChatBody, Common
 from draftcell.gateway.errors import bad_field, from_objection
 from draftcell.gateway.messages import Function, FunctionTool, Message, NamedSchema, ResponseFormat, Strict
 from draftcell.gateway.responses.items import Reference, Said, Turn, messages_of, tidied
-from draftcell.gateway.responses.memory import Memory
+from draftcell.gateway.responses.memory import Conversation
 from draftcell.protocol.requests import TOO_LONG
 
 CHAT_NAMES = {"messages": "input", "max_tokens": "max_output_tokens", "response_format": "text.format"}
@@ -60,12 +60,12 @@ class ResponseBody(Common, kw_only=True):
         if isinstance(items := fields.get("input"), list):
             fields["input"] = list(map(tidied, items))
 
-    def history(self, memory: Memory) -> list[Turn]:
+    def history(self, conversation: Conversation) -> list[Turn]:
         """The whole conversation. Instructions are no part of it, since each request gives its own."""
         earlier = self.previous_response_id
-        turns, recalled = ([], 0) if earlier is None else memory.recall(earlier, "previous_response_id")
+        turns, recalled = ([], 0) if earlier is None else conversation.recall(earlier, "previous_response_id")
         for item in [Said("user", self.input)] if isinstance(self.input, str) else self.input:
-            more, size = memory.recall(item.id, "input") if isinstance(item, Reference) else ([item], 0)
+            more, size = conversation.recall(item.id, "input") if isinstance(item, Reference) else ([item], 0)
             turns += more
             if (recalled := recalled + size) > MAX_BODY_BYTES:
                 raise from_objection(f"{TOO_LONG} over {MAX_BODY_BYTES} bytes of earlier items")

@@ -1,43 +1,114 @@
-"""Recent responses, for requests that name one by its id. Vercel's provider does so by default."""
+"""Recent responses, for requests that name one by its id. Vercel's provider does so by default.
+
+No server can reach a gateway, so the gateway asks. Each entry notes the phones whose sessions had any of its text. It
+is used only once the cell has said, for each of them, that no erasure has come since and that it is not too old.
+"""
 
 import asyncio
+import time
 from collections import OrderedDict
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 
+from draftcell.client import Client, ClientError, DeniedError
+from draftcell.client.api import NOTHING_KEPT
 from draftcell.gateway.errors import ApiError
 from draftcell.gateway.responses.items import Turn
+from draftcell.protocol.phone import Kept
 
-KEPT_S = 900.0  # as long as a cell keeps a reply by default
+KEPT_S = 900.0  # or less, if the cell keeps a reply for less
+ENQUIRE_EVERY_S = 10.0
 MOST_BYTES = 64 << 20
-ENTRY_BYTES = 600  # for a key and a timer
+ENTRY_BYTES = 600  # for a key and its notes
+
+Origin = tuple[Client, tuple[bytes, ...]]  # a phone, and the erasures of it that came before its session
 
 _turns = msgspec.json.Decoder(list[Turn])
 
 
+class Entry(NamedTuple):
+    data: bytes
+    at: float
+    origins: frozenset[Origin]
+
+    def lives(self, answers: Mapping[Client, Kept]) -> bool:
+        age_s = time.monotonic() - self.at
+        spared = (answers[phone].spares(named, age_s) for phone, named in self.origins if phone in answers)
+        return age_s < KEPT_S and all(spared)
+
+
 class Memory:
-    """Only the loop may keep or forget. Any thread may recall."""
+    """Only the loop may keep or forget. Any thread may look."""
 
     def __init__(self) -> None:
-        self._kept: OrderedDict[str, tuple[bytes, asyncio.TimerHandle]] = OrderedDict()
+        self.entries: OrderedDict[str, Entry] = OrderedDict()
         self._bytes = 0
 
-    def keep(self, key: str, turns: list[Turn]) -> None:
-        data = msgspec.json.encode(turns)
-        self._kept[key] = data, asyncio.get_running_loop().call_later(KEPT_S, self._forget, key)
-        self._bytes += len(data) + ENTRY_BYTES
+    def keep(self, key: str, entry: Entry) -> None:
+        self.entries[key] = entry
+        self._bytes += len(entry.data) + ENTRY_BYTES
         while self._bytes > MOST_BYTES:
-            self._forget(next(iter(self._kept)))
+            self._forget(next(iter(self.entries)))
 
-    def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
-        """With their size in bytes."""
-        if (found := self._kept.get(key)) is None:
-            code = "item_not_found" if field == "input" else "previous_response_not_found"
-            message = f"{field} names {key}, which this gateway does not hold; send whole items, with store: false"
-            raise ApiError(400, code, message, param=field)
-        return _turns.decode(found[0]), len(found[0])
+    async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
+        """The phones forget too, as they ask. While the cell is out of reach, entries only grow old."""
+        while True:
+            await asyncio.sleep(ENQUIRE_EVERY_S)
+            phones = {phone for entry in self.entries.values() for phone, _ in entry.origins}.union(holding_text())
+            answers: dict[Client, Kept] = {}
+            with suppress(ClientError):
+                await _enquire(phones, answers)
+            for key in [key for key, entry in self.entries.items() if not entry.lives(answers)]:
+                self._forget(key)
 
     def _forget(self, key: str) -> None:
-        data, timer = self._kept.pop(key)
-        timer.cancel()
-        self._bytes -= len(data) + ENTRY_BYTES
+        self._bytes -= len(self.entries.pop(key).data) + ENTRY_BYTES
+
+
+class Conversation:
+    """One request's use of the memory. What it keeps has the origins of all that it has recalled."""
+
+    def __init__(self, memory: Memory) -> None:
+        self.origins: set[Origin] = set()
+        self._memory = memory
+        self._recalled: dict[tuple[str, str], Entry] = {}
+
+    def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
+        """With their size in bytes. They may go nowhere before `confirm` has returned."""
+        if (entry := self._memory.entries.get(key)) is None:
+            raise _not_held(key, field)
+        self._recalled[key, field] = entry
+        self.origins |= entry.origins
+        return _turns.decode(entry.data), len(entry.data)
+
+    async def confirm(self) -> None:
+        answers: dict[Client, Kept] = {}
+        await _enquire({phone for phone, _ in self.origins}, answers)
+        for asked, entry in self._recalled.items():
+            if not entry.lives(answers):
+                raise _not_held(*asked)
+
+    def keep(self, key: str, turns: list[Turn]) -> None:
+        self._memory.keep(key, Entry(msgspec.json.encode(turns), time.monotonic(), frozenset(self.origins)))
+
+
+async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
+    """It raises only once every phone has ended. A rider who is revoked can hear of no erasure, so counts as erased."""
+
+    async def one(phone: Client) -> None:
+        try:
+            answers[phone] = await phone.forget_erased()
+        except DeniedError:
+            answers[phone] = NOTHING_KEPT
+
+    for error in filter(None, await asyncio.gather(*map(one, phones), return_exceptions=True) if phones else ()):
+        raise error
+
+
+def _not_held(key: str, field: str) -> ApiError:
+    code = "item_not_found" if field == "input" else "previous_response_not_found"
+    message = f"{field} names {key}, which this gateway does not hold; send whole items, with store: false"
+    return ApiError(400, code, message, param=field)

@@ -44,8 +44,8 @@ class VerifierProcess:
         self._deadlines = deadlines
         self._warm = False
         self.held: dict[bytes, int] = {}  # tokens, by key
-        self._sent: dict[bytes, tuple[Request, Sequence[int]]] = {}  # and its reply
-        self._forgotten: list[bytes] = []
+        self._sent: dict[bytes, tuple[Request | None, Sequence[int]]] = {}  # and its reply
+        self.forgotten: list[bytes] = []  # keys that it has yet to be told of
         self._child = Child(program, encode(settings))
         traits = decode_traits(self._child.loaded())
         if isinstance(traits, str):
@@ -63,13 +63,13 @@ class VerifierProcess:
     def forget(self, key: bytes) -> None:
         self.held.pop(key, None)
         if self._sent.pop(key, None) is not None:
-            self._forgotten.append(key)
+            self.forgotten.append(key)
 
     def run(self, jobs: list[Job]) -> list[list[int]]:
         """After an `EngineError`, nothing is held under the jobs' keys, or at all if the process has ended."""
         while not self.traits.cache_tokens and len(self._sent) > MOST_TEXTS:
             self.forget(next(iter(self._sent)))
-        forgotten, self._forgotten = self._forgotten, []
+        forgotten, self.forgotten = self.forgotten, []
         size, began = sum(1 + len(job.draft) + job.prefill for job in jobs), time.monotonic()
         within_s = self._deadlines.within_s(size, self.traits.patience_s) if self._warm else STUCK_S
         try:
@@ -87,7 +87,7 @@ class VerifierProcess:
             raise
         if self._warm:
             self._deadlines.took(size, time.monotonic() - began)
-        self._warm = True
+        self._warm |= bool(jobs)
         return answer
 
     def _step(self, job: Job) -> Step:
@@ -96,7 +96,7 @@ class VerifierProcess:
         new = known is not job.request and known != job.request
         reply = job.tokens[: job.position]
         kept = 0 if new or reply[: len(sent)] != sent else len(sent)
-        self._sent[job.session] = job.request, reply
+        self._sent[job.session] = job.request if job.check else None, reply
         request, added = job.request if new else None, list(reply[kept:])
         parents = list(job.parents[: len(job.draft)])
         return Step(job.session, request, kept, added, job.draft, parents, job.cached, job.prefill, job.check)

@@ -5,11 +5,11 @@ Each answer is checked and made of plain values here, so that none of a plug-in'
 
 import pickle
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from operator import index
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
@@ -110,15 +110,17 @@ def _plain(text: str) -> str:
 
 def main(server: Connection) -> None:
     """Answers each call with its value or with why there is none. The first names the model."""
-    model, answer = server.recv_bytes().decode(), tuple[Any, ...]()
-    function, arguments = facts, ()
-    while True:
+    model = server.recv_bytes().decode()
+
+    def answer(function: Callable[..., object], arguments: Sequence[object]) -> tuple[object, str | None]:
         try:
-            answer = function(find_engine(model), *arguments), None
+            return function(find_engine(model), *arguments), None
         except Exception as error:
-            answer = None, _plain(str(error) if isinstance(error, UserError) else describe(error))
-        server.send_bytes(pickle.dumps(answer))
-        function, arguments = pickle.loads(server.recv_bytes())
+            return None, _plain(str(error) if isinstance(error, UserError) else describe(error))
+
+    server.send_bytes(pickle.dumps(answer(facts, ())))
+    while True:  # no variable holds a rider's text while it waits
+        server.send_bytes(pickle.dumps(answer(*pickle.loads(server.recv_bytes()))))
 
 
 if __name__ == "__main__":

@@ -73,6 +73,12 @@ class Supervisor:
         if not self.process.running:
             self._mend()
 
+    def tend(self) -> None:
+        """Call it often, or an idle process would keep the text that it is to forget until the next batch."""
+        if self.process.forgotten:
+            self._try([])
+        self.revive()
+
     def _try(self, batch: list[Work]) -> list[list[int]] | EngineError:
         try:
             return self.attempt(batch)

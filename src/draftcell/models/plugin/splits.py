@@ -7,6 +7,7 @@ from contextlib import suppress
 from threading import Lock
 
 from draftcell.models.base import Part
+from draftcell.models.memo import digest
 from draftcell.models.plugin import reading
 from draftcell.models.plugin.reader import Reader, ReadError
 from draftcell.protocol.limits import MAX_SEATS
@@ -19,13 +20,13 @@ AHEAD_S = 0.1  # between looks for requests to read ahead, and the longest that 
 
 
 class Splits:
-    """Owns the parts of the requests that were used last, and the readings that are under way."""
+    """Owns the parts of the requests that were used last, and the readings that are under way, by their digests."""
 
     def __init__(self, reader: Reader) -> None:
         self._reader = reader
-        self._kept: dict[Request, tuple[Part, ...]] = {}
+        self._kept: dict[bytes, tuple[Part, ...]] = {}
         self._lock = Lock()
-        self._reading: dict[Request, Future[None]] = {}
+        self._reading: dict[bytes, Future[None]] = {}
         self._repaid_at = 0.0  # by when the loop will have run for as long as it has waited
         self._ahead: Future[None] | None = None
         self._look_at = 0.0
@@ -35,27 +36,28 @@ class Splits:
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """Blocks if they are not at hand, and may raise `ReadError`."""
         request = request.laid_out()  # as it was vetted
-        split = self._kept.get(request) or self._reader.call(reading.parts, b"", request)
+        split = self._kept.get(digest(request)) or self._reader.call(reading.parts, b"", request)
         self.keep(request, split)
         return *split[:-1], Part(session, split[-1].tokens)
 
     def keep(self, request: Request, split: tuple[Part, ...]) -> None:
+        key = digest(request)
         with self._lock:
             self._keeps += 1
-            self._kept[request] = self._kept.pop(request, split)
+            self._kept[key] = self._kept.pop(key, split)
             if len(self._kept) > MOST_KEPT:
                 del self._kept[next(iter(self._kept))]
 
     def at_hand(self, request: Request, reader: Reader, thread: Executor) -> bool:
         """If not, that reader is set to work. Once it has failed, it is for `parts` to say so."""
-        if request in self._kept or len(request.text) <= SHORT_CHARS:
+        if (key := digest(request)) in self._kept or len(request.text) <= SHORT_CHARS:
             return True
-        if (work := self._reading.get(request)) is None:
+        if (work := self._reading.get(key)) is None:
             self._reading = {each: work for each, work in self._reading.items() if not work.done()}
             work = thread.submit(self._read, request, reader)
             if not self._reading:
                 self._wait_for(work)
-            self._reading[request] = work
+            self._reading[key] = work
         return work.done()
 
     def read_ahead(self, requests: Iterable[tuple[bytes, Request]], reader: Reader, thread: Executor) -> None:
@@ -66,7 +68,7 @@ class Splits:
         self._tried.intersection_update(running)
         if self._keeps > MOST_KEPT // 8:  # nothing else uses them on a standby, so finished ones would push them out
             for request in map(Request.laid_out, running.values()):
-                if split := self._kept.get(request):
+                if split := self._kept.get(digest(request)):
                     self.keep(request, split)
             self._keeps = 0
         if new := {session: request for session, request in running.items() if session not in self._tried}:
@@ -76,14 +78,14 @@ class Splits:
         until = time.monotonic() + AHEAD_S
         for session, request in requests.items():
             self._tried.add(session)
-            with suppress(ReadError):
-                self._read(request.laid_out(), reader)
+            self._read(request.laid_out(), reader)
             if time.monotonic() > until:
                 break
 
     def _read(self, request: Request, reader: Reader) -> None:
-        if request not in self._kept:
-            self.keep(request, reader.call(reading.parts, b"", request))
+        if digest(request) not in self._kept:
+            with suppress(ReadError):  # whose traceback would hold the request
+                self.keep(request, reader.call(reading.parts, b"", request))
 
     def _wait_for(self, work: Future[None]) -> None:
         owed_s = max(self._repaid_at - (began := time.monotonic()), 0)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
-from functools import lru_cache, partial
+from functools import partial
 from hashlib import blake2b
 from threading import Event, Lock
 from typing import Literal, TypeVar
@@ -14,6 +14,7 @@ from typing import Literal, TypeVar
 from msgspec.structs import replace
 
 from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
+from draftcell.models.memo import Memo
 from draftcell.models.plugin import reading
 from draftcell.models.plugin.find import loading
 from draftcell.models.plugin.reader import Reader, ReadError, ReadText
@@ -53,7 +54,7 @@ class PluginVerifier:
             self._reader = stack.enter_context(closing(self._new_reader()))  # the server's thread waits for this one
             self._splits = Splits(self._reader)
             self._parts = self._splits.parts
-            self._objection = lru_cache(4 * MAX_SEATS)(self._ask_objection)
+            self._objection = Memo(self._ask_objection, 4 * MAX_SEATS)
             self._vetters: dict[Queue, tuple[Reader, ThreadPoolExecutor]] = {}
             self._stack = stack
             if forgiving:
@@ -180,7 +181,7 @@ class PluginVerifier:
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 self._forgive()
-                await self._loop.run_in_executor(self._thread, self._supervisor.revive)
+                await self._loop.run_in_executor(self._thread, self._supervisor.tend)
                 for reader in (self._reader, *(reader for reader, _ in self._vetters.values())):
                     await self._loop.run_in_executor(self._reviving, reader.revive)
         except Exception as error:

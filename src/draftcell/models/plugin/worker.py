@@ -34,7 +34,10 @@ class Traits(Struct, frozen=True):
 
 
 class Step(Struct, array_like=True, gc=False):
-    """A job, without the text that earlier steps for its key have brought."""
+    """A job, without the text that the last step for its key has brought, if that was checked.
+
+    A shared part is never checked, and may long outlast the rider whose request brought it.
+    """
 
     key: bytes
     request: Request | None
@@ -58,7 +61,7 @@ def serve(verifier: BlockingVerifier, server: Connection) -> None:
     def job_of(step: Step) -> Job:
         if step.request is not None:
             texts[step.key] = step.request, []
-        request, tokens = texts[step.key]
+        request, tokens = texts[step.key] if step.check else texts.pop(step.key)
         tokens[step.kept :] = step.added
         own = tokens.copy()  # the engine may keep it, or change it
         return Job(step.key, request, own, len(own), step.draft, step.parents, step.cached, step.prefill, step.check)
@@ -73,7 +76,8 @@ def serve(verifier: BlockingVerifier, server: Connection) -> None:
             traceback.print_exc()
             return  # nobody knows what its cache now holds
         try:
-            answer = encode([list(map(index, tokens)) for tokens in verifier.verify(list(map(job_of, steps)))])
+            verified = verifier.verify(list(map(job_of, steps))) if steps else []
+            answer = encode([list(map(index, tokens)) for tokens in verified])
         except Exception as error:
             if not isinstance(error, EngineError):
                 traceback.print_exc()

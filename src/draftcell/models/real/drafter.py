@@ -4,12 +4,13 @@ import asyncio
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from draftcell.models.base import Guesses
+from draftcell.models.memo import Memo
 from draftcell.models.real.cache import NO_IDS, KvCache, Span
 from draftcell.models.real.choice import Chooser, Logits
 from draftcell.models.real.grammars import NoAnswerError
@@ -57,7 +58,7 @@ class _Steps:
         self._running = False
         self._cache = KvCache()
         self._chooser = Chooser(model.text, model.vocabulary, exact=False)
-        self._split = lru_cache(PROMPTS_KEPT)(partial(split_prompt, model.text))
+        self._split = Memo(partial(split_prompt, model.text), PROMPTS_KEPT)
 
     def start(self, drafter: RealDrafter, step: _Step) -> None:
         self.waiting[drafter] = step

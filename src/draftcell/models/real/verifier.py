@@ -5,11 +5,12 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from functools import lru_cache, partial
+from functools import partial
 
 from msgspec.structs import replace
 
 from draftcell.models.base import NO_LIMIT, UNVETTED, Job, Part, Verified
+from draftcell.models.memo import Memo, digest
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
 from draftcell.models.real.choice import Chooser
@@ -54,9 +55,9 @@ class RealVerifier:
         self._cache = self._empty_cache()
         self._chooser = Chooser(model.text, model.vocabulary, exact=True)
         self._chooser.grammars.orders()  # so that the first grammar need not wait for it
-        self._prompt = lru_cache(2 * MAX_SEATS)(partial(split_prompt, model.text))
+        self._prompt = Memo(partial(split_prompt, model.text), 2 * MAX_SEATS)
         model.text.count(ESCAPE)  # the first escape builds a second tokenizer, which would stall the server
-        self._costly: deque[Request] = deque(maxlen=COSTLY_KEPT)
+        self._costly: deque[bytes] = deque(maxlen=COSTLY_KEPT)  # requests' digests
         # Apart, so that a request with no grammar never waits for another's.
         self._readers = {False: ThreadPoolExecutor(1, "prompts"), True: ThreadPoolExecutor(1, "grammars")}
 
@@ -73,7 +74,7 @@ class RealVerifier:
         rules = request.decoding or Decoding()
         if rules.min_tokens and self.text.stop_strings:
             return "min_tokens is not supported by a model that has stop strings of its own"
-        return BAD_GRAMMAR.format("it takes too long to follow") if request in self._costly else ""
+        return BAD_GRAMMAR.format("it takes too long to follow") if digest(request) in self._costly else ""
 
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
         grammar = request.decoding.grammar if request.decoding else ""
@@ -89,8 +90,8 @@ class RealVerifier:
             return problem and BAD_GRAMMAR.format(problem), seconds + trial_s
 
         def answer(problem: str, seconds: float) -> None:
-            while request in self._costly:  # it may have been another phone's, of which this one must not hear
-                self._costly.remove(request)
+            while digest(request) in self._costly:  # it may have been another phone's, of which this one must not hear
+                self._costly.remove(digest(request))
             done(problem or self.objection(request), seconds)
 
         if grammar or len(request.text) > SHORT_CHARS:
@@ -122,7 +123,7 @@ class RealVerifier:
 
         def answer(work: asyncio.Future[tuple[Verified, list[Request]]]) -> None:
             verified, costly = work.result()
-            self._costly.extend(costly)
+            self._costly.extend(map(digest, costly))
             done(verified)
 
         work.add_done_callback(answer)

@@ -1,10 +1,10 @@
 """The stand-in's KV cache. It holds only counts, and refuses any job that a real cache could not run."""
 
-from functools import lru_cache
 from hashlib import sha256
 
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Part
+from draftcell.models.memo import Memo
 from draftcell.protocol.phone import Request, encode
 
 TOKEN_BYTES = 4
@@ -14,18 +14,20 @@ def count_tokens(text: str) -> int:
     return -(-len(text.encode()) // TOKEN_BYTES)
 
 
-@lru_cache(maxsize=4096)
-def shared_parts(prefix: tuple[str, ...], salts: tuple[bytes, ...]) -> tuple[Part, ...]:
+def _cut(salted: tuple[tuple[str, ...], tuple[bytes, ...]]) -> tuple[Part, ...]:
     parts, key = [], b""
-    for block, salt in zip(prefix, salts, strict=True):
+    for block, salt in zip(*salted, strict=True):
         key = sha256(encode((key, salt, block))).digest()[:16]
         parts.append(Part(key, count_tokens(block)))
     return tuple(parts)
 
 
+_shared_parts = Memo(_cut, 4096)
+
+
 def parts(session: bytes, request: Request) -> tuple[Part, ...]:
     salts = tuple(map(request.salt, range(len(request.prefix))))
-    return (*shared_parts(request.prefix, salts), Part(session, count_tokens(request.prompt)))
+    return (*_shared_parts((request.prefix, salts)), Part(session, count_tokens(request.prompt)))
 
 
 class CountingCache:

@@ -1,10 +1,11 @@
 """A real model's tokenizer and its view of requests, from a worker. So only the station loads the model's libraries."""
 
 from collections.abc import Callable, Mapping, Sequence
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 from typing import cast
 
 from draftcell.models.base import Part
+from draftcell.models.memo import Memo
 from draftcell.models.text import ChatMessage, Tool
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
@@ -40,7 +41,7 @@ class StationReader:
         self.text = StationText(waiting)
         self._channel = channel
         self._waiting = waiting
-        self._parts = lru_cache(MAX_SEATS)(partial(waiting.ask, "parts"))
+        self._parts = Memo[tuple[bytes, Request], tuple[Part, ...]](lambda key: waiting.ask("parts", *key), MAX_SEATS)
 
     def objection(self, request: Request) -> str:
         return cast("str", self._waiting.ask("objection", request))
@@ -49,4 +50,4 @@ class StationReader:
         self._channel.ask("vet", request).add_done_callback(lambda answer: done(*answer.result()))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        return cast("tuple[Part, ...]", self._parts(session, request))
+        return self._parts((session, request))
