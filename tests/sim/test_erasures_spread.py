@@ -9,7 +9,9 @@ from simulated import flowing, running
 from warm import shared
 
 from draftcell.cell.cell import Cell
+from draftcell.cell.erasures.store import REREAD_EVERY_S
 from draftcell.cell.link_texts import LinkTexts
+from draftcell.lab.sim.records import ERASURES
 from draftcell.protocol.erasures import ERASURE_BYTES, PARTS, ErasureNews
 from draftcell.sessions.erasures import Erasures, owner, writes
 
@@ -158,6 +160,15 @@ def test_wrong_sums_in_the_store_hold_no_failover_up_and_are_put_right(sums):
     sim.run_for(1)
     assert flowing(sim) == {0}
     sim.run_until(lambda: sim.store.erasures([]).sums == true, 25, "the sums to be put right", step_s=1)
+
+
+def test_keys_that_are_deleted_by_hand_are_put_back_though_the_sums_do_not_show_it():
+    sim, packed = shared(running, 1), some(3)
+    put(sim.store, packed)
+    sim.run_until(lambda: not lacking(sim, packed), 15, "the erasures to spread", step_s=1)
+    del sim.store.values[ERASURES]
+    assert lacking(sim, packed) == ["the store"]
+    sim.run_until(lambda: not lacking(sim, packed), REREAD_EVERY_S + 5, "the keys to be put back", step_s=1)
 
 
 def test_a_helper_forgets_an_erased_riders_text_although_her_primary_is_gone():

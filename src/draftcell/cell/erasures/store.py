@@ -1,5 +1,5 @@
 """Erasures between a server and the record store. Each reading has the sums of the store's set, so no call is needed
-until the two differ.
+until the two differ. The sums do not show a key that was deleted by hand, so each server also reads the parts in turn.
 """
 
 from collections.abc import Callable, Iterator
@@ -10,10 +10,11 @@ from draftcell.ports import Clock, ErasureWrite, Reading, Records, RecordsAndEra
 from draftcell.protocol.erasures import SUM_BYTES
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, LATE_S
 from draftcell.sessions.converted import erasures_in_record, with_erasures_of
-from draftcell.sessions.erasures import Erasures, from_part, unpack, writes
+from draftcell.sessions.erasures import NO_SUMS, Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
 LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
+REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
 
 
 class Held(NamedTuple):
@@ -39,6 +40,7 @@ class ErasureStore(Records):
         self._busy = False
         self._retry_at = self._put_back_at = clock.time()
         self._look_at = clock.time() + LATE_S
+        self._reread, self._reread_at = phase, clock.time() + REREAD_EVERY_S
 
     def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
         def answered(reading: Reading) -> None:
@@ -67,7 +69,7 @@ class ErasureStore(Records):
             held.failed("this server is still reading the fleet's erasures") if unread else held.done()
         if now >= self._look_at:
             self.read(0, lambda reading: None, lambda reason: None)
-        if not self._busy and now >= self._retry_at and (parts := self._next_parts(now)):
+        if not self._busy and now >= self._retry_at and (parts := self._next_parts(now) or self._in_turn(now)):
             self._busy, parts = True, from_part(parts, self._phase)[:PARTS_A_READ]
             self._store.read_erasures(parts, partial(self._compare, parts), self._failed)
 
@@ -86,6 +88,13 @@ class ErasureStore(Records):
             return []
         parts = self._unread(sums) or (self._erasures.differing(sums) if now >= self._put_back_at else [])
         self._sums = sums if parts else None
+        return parts
+
+    def _in_turn(self, now: float) -> list[int]:
+        if now < self._reread_at or not self._erasures:
+            return []
+        parts = from_part(self._erasures.differing(NO_SUMS), self._reread + 1)[:PARTS_A_REREAD]
+        self._reread, self._reread_at = parts[-1], now + REREAD_EVERY_S
         return parts
 
     def _compare(self, parts: list[int], stored: StoredErasures) -> None:
