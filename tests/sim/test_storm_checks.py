@@ -7,8 +7,9 @@ from simulated import Probe, flowing, running
 
 from draftcell.cell.node import Node
 from draftcell.lab.sim.custody import Custody, texts_in
-from draftcell.lab.sim.disk import CellContents
+from draftcell.lab.sim.disk import ERASURES, CellContents
 from draftcell.lab.sim.erasing import EraseCommand
+from draftcell.lab.sim.findings import Excuse
 from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.operations import retire
 from draftcell.lab.sim.world import ViolationError
@@ -17,6 +18,7 @@ from draftcell.protocol.phone import Request
 from draftcell.replication.claims import Poll
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.erasures import Erasures
 
 SHORT_REPLIES = {"count": 2, "reply_tokens": 10, "think_s": 100}
 
@@ -107,6 +109,41 @@ def test_an_erasure_that_leaves_text_in_a_file_is_caught(monkeypatch):
     EraseCommand(sim, custody, 1, said.append)
     with pytest.raises(ViolationError, match="phone 1 was said to be erased"):
         sim.run_for(3)
+
+
+def erased_and_rolled_back(remembered_by):
+    """Two disks go back to before an erasure. The third keeps either its file of erasures or its copy of the cell."""
+    sim, custody = in_custody()
+    backups, records = {each: each.folder.copy() for each in sim.machines.values()}, dict(sim.store.values)
+    EraseCommand(sim, custody, 0, len)
+    sim.run_for(3)
+    repair, last = sim.faults.inject("power_cut"), sim.machines["s0"]
+    for machine, backup in backups.items():
+        machine.folder.contents = machine.folder.contents if machine is last else backup
+    del last.folder.contents[0 if remembered_by == "a file" else ERASURES]
+    sim.store.restore(sim.store.values if remembered_by == "the store" else records)
+    return sim, repair
+
+
+@pytest.mark.parametrize("remembered_by", ["a file", "the store"])
+def test_a_server_that_overlooks_the_last_trace_of_an_erasure_is_caught(monkeypatch, remembered_by):
+    sim, repair = erased_and_rolled_back(remembered_by)
+    repair()
+    sim.run_for(8)
+    assert sim.serving() and not sim.excused[Excuse.ERASURE_FORGOTTEN]
+
+    sim, repair = erased_and_rolled_back(remembered_by)
+    monkeypatch.setattr(Erasures, "add", lambda erasures, packed: b"")
+    repair()
+    with pytest.raises(ViolationError, match="but phone 0 was erased"):
+        sim.run_for(8)
+
+
+def test_a_copy_of_a_cell_is_not_taken_to_remember_an_erasure_whose_file_is_lost():
+    sim, repair = erased_and_rolled_back("nothing")
+    repair()
+    sim.run_for(8)
+    assert sim.excused[Excuse.ERASURE_FORGOTTEN]
 
 
 @pytest.mark.parametrize("succeeds", [True, False])

@@ -161,7 +161,7 @@ class Custody:
             if not debt.met_by(text := held.get(session)) and self._owed(cell, session, epoch):
                 self._unpaid(cell, session, text, what)
         for erasure in trial.erasures:
-            if (left := erasure.sessions & held.keys()) and erasure.binds(machine, cell):
+            if (left := erasure.sessions & held.keys()) and erasure.binds(machine):
                 trial.fail(Harm.ERASED, f"{what} with session {min(left).hex()}, but phone {erasure.phone} was erased")
             if left and erasure.done:
                 trial.excused[Excuse.ERASURE_FORGOTTEN] |= left

@@ -24,8 +24,8 @@ class EraseCommand:
         self._custody = custody
         self._say = say
         self._phone = str(phone)
-        self._judged = trial.erasures.begin(self._phone)
         self._packed = owner(self._phone) + trial.world.rng.getrandbits(63).to_bytes(ID_BYTES)
+        self._judged = trial.erasures.begin(self._phone, self._packed)
         self._left = [trial.machines[server.name] for server in trial.fleet.servers]
         self._step(self._run())
 

@@ -1,21 +1,22 @@
 """What each run of `draftcell erase` must take and may take, worked out from the true order of events."""
 
 from draftcell.lab.sim.cluster import Cluster
-from draftcell.lab.sim.disk import Contents
+from draftcell.lab.sim.disk import ERASURES, Contents
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.memory import Memory
 
 
 class Erasure:
     """One run of the command."""
 
-    def __init__(self, cluster: Cluster, phone: str, earlier: set[bytes]) -> None:
+    def __init__(self, cluster: Cluster, phone: str, packed: bytes, earlier: set[bytes]) -> None:
         admitted = (row for row in cluster.rows if row["event"] == "admit" and str(row["phone"]) == phone)
         self.phone = phone
         self.sessions = {bytes.fromhex(row["session"]) for row in admitted}  # which it must take
         self.earlier = earlier  # all that any server had been asked for
         self.done = False
         self._store = cluster.store
-        self._restored_in = cluster.store.restored_in
+        self._packed = packed
         self._folders: dict[Machine, Contents] = {}
 
     @property
@@ -29,15 +30,30 @@ class Erasure:
     def end(self, done: bool) -> None:
         self.done = done
         for machine in self.hearers:
-            for copy in machine.folder.contents.values():
-                copy.memory = copy.memory._replace(erasures=copy.memory.erasures | {self})
+            _note(machine, frozenset([self]))
 
-    def known_to(self, machine: Machine, cell: int) -> bool:
-        return self in machine.folder.archive(cell).memory.erasures
+    def known_to(self, machine: Machine) -> bool:
+        return self in _known(machine)
 
-    def binds(self, primary: Machine, cell: int) -> bool:
+    def binds(self, primary: Machine) -> bool:
         """Once it is done, a server that has not heard has restarted, and so must have read the store."""
-        return self.known_to(primary, cell) or (self.done and self._store.restored_in == self._restored_in)
+        return self.known_to(primary) or (self.done and self._packed not in self._store.forgotten)
+
+
+def share_erasures(machines: list[Machine]) -> None:
+    """These servers are in step, so each knows every erasure that any of them does."""
+    if known := frozenset().union(*map(_known, machines)):
+        for machine in machines:
+            _note(machine, known)
+
+
+def _known(machine: Machine) -> frozenset[object]:
+    """The note goes with the folder's file of erasures. A cell's copy may outlast that, or be lost without it."""
+    return file.memory.erasures if (file := machine.folder.contents.get(ERASURES)) else frozenset()
+
+
+def _note(machine: Machine, erasures: frozenset[object]) -> None:
+    machine.folder.archive(ERASURES).memory = Memory(erasures=_known(machine) | erasures)
 
 
 class Erasures(list[Erasure]):
@@ -47,21 +63,21 @@ class Erasures(list[Erasure]):
         self._cluster = cluster
         self._owners: dict[bytes, str] = {}
 
-    def begin(self, phone: str) -> Erasure:
+    def begin(self, phone: str, packed: bytes = b"") -> Erasure:
         earlier = {session for session, owner in self._owners.items() if owner == phone}
         self.exposed.update(earlier)
-        self.append(erasure := Erasure(self._cluster, phone, earlier))
+        self.append(erasure := Erasure(self._cluster, phone, packed, earlier))
         return erasure
 
-    def asked(self, machine: Machine, cell: int, phone: str, session: bytes) -> None:
+    def asked(self, machine: Machine, phone: str, session: bytes) -> None:
         """That server may now make the session afresh."""
         self._owners[session] = phone
         for erasure in (each for each in self if each.phone == phone):
             erasure.sessions.discard(session)
-            if not erasure.known_to(machine, cell):
+            if not erasure.known_to(machine):
                 self.exposed.add(session)
 
-    def admitted(self, machine: Machine, cell: int, phone: str, session: bytes) -> None:
+    def admitted(self, machine: Machine, phone: str, session: bytes) -> None:
         """The request may have left out text, and so not have shown which session it was for."""
         if session not in self._owners:
-            self.asked(machine, cell, phone, session)
+            self.asked(machine, phone, session)

@@ -10,14 +10,13 @@ from typing import NamedTuple, Self
 
 class Memory(NamedTuple):
     pasts: frozenset[int] = frozenset([0])  # each a set of served slots. There are several once two forks have met.
-    erasures: frozenset[object] = frozenset()
+    erasures: frozenset[object] = frozenset()  # only of the file of erasures
 
     @classmethod
     def of_all(cls, memories: Iterable[Self]) -> Self:
-        every_past, every_erasure = zip(*memories, strict=True)
-        pasts = frozenset().union(*every_past)
+        pasts = frozenset().union(*(memory.pasts for memory in memories))
         longest = (past for past in pasts if not any(past != other and past & other == past for other in pasts))
-        return cls(frozenset(longest), frozenset().union(*every_erasure))
+        return cls(frozenset(longest))
 
     def after(self, slot: int) -> Self:
         return self._replace(pasts=frozenset(past | slot for past in self.pasts))

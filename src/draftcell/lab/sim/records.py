@@ -29,6 +29,7 @@ class RecordStore:
         self.tampered = False  # a record has been lost or rolled back
         self.era = 0  # counts the times that every connection to it was broken
         self.restored_in = 0  # the era that the last restore began
+        self.forgotten: set[bytes] = set()  # the erasures that a restore has ever taken from it
         self.puts: Counter[int] = Counter()
         self.reads = 0
         self.swaps = 0
@@ -72,6 +73,7 @@ class RecordStore:
 
     def restore(self, values: dict[int, bytes]) -> None:
         """This can also undo a stale swap that landed after an earlier restore, which then is not the latest."""
+        self.forgotten |= {*unpack(self.values.get(ERASURES, b""))} - {*unpack(values.get(ERASURES, b""))}
         self.values, self.tampered, self.era = dict(values), True, self.era + 1
         self.restored_in = self.era
         values = {cell: value for cell, value in values.items() if cell >= 0}

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.erasures import share_erasures
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import Memory
 
@@ -82,7 +83,8 @@ class ServedTime:
         if service is None or record is None or record.primary != primary.member:
             return
         listed = (each for each in self._cluster.members(cell) if each.process.alive and each.member in record.members)
-        copies = [each.folder.archive(cell) for each in listed if each.name not in service.primary.in_sync.late]
+        share_erasures(in_step := [each for each in listed if each.name not in service.primary.in_sync.late])
+        copies = [each.folder.archive(cell) for each in in_step]
         memory = Memory.of_all(copy.memory for copy in copies).after(slot)
         for copy in copies:
             copy.memory = memory

@@ -152,7 +152,7 @@ class Watch:
         if isinstance(request, Resume):
             wanted = [(cell, request.session) for cell in (hello.cell, request.from_cell) if cell is not None]
         elif isinstance(request, Ask) and (session := self._asked_for(hello.credential, request)):
-            self._erasures.asked(machine, hello.cell, hello.credential, session)
+            self._erasures.asked(machine, hello.credential, session)
             wanted = [(hello.cell, session)]
         elif isinstance(request, Leave):
             for told in self.on_left:
@@ -184,7 +184,7 @@ class Watch:
             return
         elif isinstance(message, Admit):
             self._sessions[hello.credential, message.ticket] = message.session
-            self._erasures.admitted(machine, hello.cell, hello.credential, message.session)
+            self._erasures.admitted(machine, hello.credential, message.session)
             self._showing(machine, hello, message.session, 0)
             self._tell(machine, hello, message.session, message)
         elif isinstance(message, Ack) and message.tokens:
