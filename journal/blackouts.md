@@ -53,6 +53,9 @@ In Chromium, eight pages share one address, so each fault hits all of the cell's
 
 So a browser's median after a blackout halved, and its p99 did not move. That rests on the slowest three of 256, mostly after 8 s, and I did not find the cause.
 
+On eight cores of their own, with the harness at most 5 ms late at p99, three runs of eight pages had a p99 of 829, 1,100 and 954 ms after a blackout, and one run 776 ms after a new address. So the busy machine explains most of it.
+Six runs of a single page had no wait over 799 ms in 142 blackouts, though in one the cell changed its primary. Python phones had 855 ms after a blackout, and 674 ms after a new address.
+
 In the runs marked *, the cell changed its primary, which the script counts as void. In the two whose logs I kept, it did so once in 32 blackouts: the primary handed over "as phones do not reach it", and took the cell back 5 s later.
 No token was wrong, and it never happened among 120 phones with blackouts of their own.
 
