@@ -25,6 +25,9 @@ class Clock(Protocol):
     def cpu_s(self) -> float:
         """Seconds for which this process has computed."""
 
+    def thread_s(self) -> float:
+        """The same for the core's own thread, without a verifier's or a tokenizer's."""
+
     def call_at(self, when: float, callback: Callable[[], object]) -> Timer:
         """Call back once, no earlier than `when`."""
 

@@ -57,10 +57,9 @@ def test_a_lost_hubs_cells_are_dealt_out_to_its_heirs():
     assert assess(as_events(cluster.history()), scenario, "flow").held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hub-on-two-cores.md")
 def test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s():
     scenario = hub([150, 150], 7, {"fixed_ms": 10}, {"reply_tokens": 1000})
-    report = simulate(scenario, ControlSettings(), hardware=Hardware(cores=2, call_s=40e-6))
+    report = simulate(scenario, ControlSettings(), hardware=Hardware(cores=1, workers=2, call_s=40e-6))
     assert report.held and not report.handovers
 
 

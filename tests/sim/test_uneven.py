@@ -2,12 +2,10 @@
 
 from statistics import mean
 
-import pytest
 from sim import test_prefill as cached
 from simulated import events, fleet, running, tokens_s
 
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.world import LateError, ViolationError
 
 VERIFIER = {"max_batch": 4, "fixed_ms": 30, "per_token_ms": 1, "prefill_token_ms": 0.2, "cache_tokens": 50_000}
 
@@ -41,7 +39,6 @@ def test_a_server_that_is_short_of_cpu_refuses_new_riders_and_keeps_the_2_s_for_
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=(ViolationError, LateError), reason="one-process-admits-too-many.md")
 def test_a_process_that_is_far_too_slow_keeps_the_2_s():
     riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
     running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=45e-6), for_s=10).conclude()

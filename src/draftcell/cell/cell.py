@@ -12,6 +12,7 @@ from draftcell.cell.handover.handover import DRAINING, HOMEWARD, UNREACHED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
+from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
@@ -257,9 +258,13 @@ class Cell:
 
     # From the phones.
 
+    def seated(self, phone: str) -> bool:
+        return self.service is not None and phone in self.service.scheduler.seats.by_phone
+
     def arrived(self, connection: PhoneConnection) -> None:
         links = self.connections.setdefault(connection.phone, [])
         links.append(connection)
+        self._resources.cost.cpu.chores += ARRIVAL
         self.unreached = False
         self.relay.arrived(connection, self.context.clock.time())
         if self.service is not None:

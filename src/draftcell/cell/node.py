@@ -19,6 +19,7 @@ from draftcell.cell.peers import Inbound, Peers, server_of
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cpu import COPIED
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.loop import BatchLoop
@@ -74,6 +75,7 @@ class Node:
         self.me = Member(name, start)
         self.cells: dict[int, Cell] = {}
         self.fleet_id = ""
+        self.crowded = 0.0  # the part of the server's CPU that its own processes have lately taken
         self._clock = clock
         self._stopped = self._emptied = False
         self.erasures = KeptErasures(erasure_file)
@@ -95,7 +97,7 @@ class Node:
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
         self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))
         runner = SliceRunner(share, clock) if share else BatchRunner(verifier, prefill, cost, clock, on_batch)
-        loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, clock)
+        loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, cost.cpu, clock)
         self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
         self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
@@ -256,8 +258,7 @@ class Node:
         # Time that this process spent paused says nothing about the others.
         elapsed_s, self._ticked_at = min(now - self._ticked_at, HEARTBEAT_S), now
         next_at = now + (CALM_TICK_S if self._calm(now) else TICK_S)
-        self.resources.stalls.tick(now, next_at)
-        self.resources.cost.late_s = self.resources.stalls.late_s
+        self._measure(now, next_at)
         self._clock.call_at(next_at, self._tick)
         self._peers.tick(now, elapsed_s)
         self._erasure_links.tick(now)
@@ -276,6 +277,13 @@ class Node:
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)
         self.copies.tick(now, self.resources.fleet.retention_s)
+
+    def _measure(self, now: float, next_at: float) -> None:
+        stalls, cost = self.resources.stalls, self.resources.cost
+        stalls.tick(now, next_at, self.crowded)
+        cost.late_s = stalls.late_s
+        seats = self.resources.seats() + self.lender.hosted
+        cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats)
 
     def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:
         """The replies under way in the cells that this server may have to take over, and would keep seats for."""
@@ -332,6 +340,8 @@ class Node:
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, Offer | Lent):
                 resources.loop.catch_up()
+            elif isinstance(message, peer.Write):
+                resources.cost.cpu.chores += COPIED * len(message.pieces)
             elif isinstance(message, peer.Witness) and not message.poll and cell.replica.spare:
                 self._former.served(message.cell, message.clock, resources.fleet.retention_s)
             cell.receive(sender, message)

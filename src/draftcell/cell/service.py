@@ -83,8 +83,7 @@ class Resources:
 
     def room(self, expected: int) -> int:
         """For the sessions of a cell that moves here, beside those that are expected."""
-        most = capacity.sessions(self.cost, after_loss=True) * (not capacity.short_of_cpu(self.cost))
-        return max(most - self.sessions() - expected, 0)
+        return max(capacity.sessions(self.cost, after_loss=True) - self.sessions() - expected, 0)
 
     def running_s(self, now: float) -> float:
         """The longest batch that a cell's turns could find running, if it moved here in a moment.

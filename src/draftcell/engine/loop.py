@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.control.estimates.cpu import CpuCost
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lookahead import MOST_LEAD_S, Lookahead
 from draftcell.engine.planner import Batch, BatchPlanner
@@ -19,13 +20,14 @@ from draftcell.ports import Clock
 class BatchLoop:
     """Owns the order of the steps on this server's one verifier, for all the cells that it leads."""
 
-    def __init__(self, planner: BatchPlanner, runner: BatchRunner, lender: Lender, clock: Clock) -> None:
+    def __init__(self, planner: BatchPlanner, runner: BatchRunner, lender: Lender, cpu: CpuCost, clock: Clock) -> None:
         self.schedulers: list[CellScheduler] = []
         self.runner = runner
         self.read_phones: Callable[[], object] = lambda: None  # for a process that lets their messages gather
         self.auditing: Callable[[], bool] = bool  # the verifier is checking saved text, or must before it makes more
         self._planner = planner
         self._lender = lender
+        self._cpu = cpu
         self._clock = clock
         self._lookahead = Lookahead(clock, lambda: runner.batches == 1, self.catch_up, self._step)
         self._held_until = self._borrowing_until = self._saved_at = 0.0
@@ -116,6 +118,7 @@ class BatchLoop:
     ) -> list[Verdict]:
         """Returns the verdicts that are left over."""
         now = self._clock.time()
+        self._cpu.turns += len(verdicts)
         for scheduler, turns in cells:
             if scheduler in self.schedulers:
                 scheduler.commit(now, turns, verdicts[: len(turns)], at_home)

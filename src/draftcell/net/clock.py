@@ -26,6 +26,9 @@ class RealClock:
     def cpu_s(self) -> float:
         return time.process_time()
 
+    def thread_s(self) -> float:
+        return time.thread_time()
+
     def call_at(self, when: float, callback: Callable[[], object]) -> Timer:
         return RealTimer(self, when, callback)
 

@@ -33,12 +33,12 @@ class Delays:
 class Stalls(Delays):
     """Owns the times in which this process was due to run and did not.
 
-    Its own work is left out, since that would go with the cell. Only `late_s` counts both.
+    The server's own work is left out, in whichever process, since that would go with its cells. `late_s` counts both.
     """
 
     def __init__(self, clock: Clock) -> None:
         super().__init__()
-        self.woke_at = -inf  # from a pause or a jump of the clock, after which everything looks overdue
+        self.woke_at = -inf  # from a pause, a long task or a jump of the clock, after which everything looks overdue
         self.late_s = self._last_late_s = 0.0  # by which its ticks usually run late, and by which the last one did
         self._clock = clock
         self._due_at, self._cpu_s = inf, 0.0
@@ -52,15 +52,15 @@ class Stalls(Delays):
     def stalling(self) -> bool:
         return self.lost_s > ABSENT_S or self.repeated_s > LATE_S
 
-    def tick(self, now: float, next_at: float) -> None:
+    def tick(self, now: float, next_at: float, crowded: float = 0.0) -> None:
+        """The server's own processes have lately taken that part of its cores, and so caused that part of a stall."""
         cpu_s = self._clock.cpu_s()
-        stall_s = now - self._due_at - (cpu_s - self._cpu_s) - TIMER_S
+        self.note(now, max(now - self._due_at - (cpu_s - self._cpu_s) - TIMER_S, 0.0) * (1 - crowded))
         late_s = min(max(now - self._due_at - TIMER_S, 0.0), LATE_S)
         repeated_s, self._last_late_s = min(late_s, self._last_late_s), late_s  # so that one pause counts for nothing
         self.late_s += (repeated_s - self.late_s) * (next_at - now + repeated_s) / LATE_MEMORY_S
         self._due_at, self._cpu_s = next_at, cpu_s
-        self.note(now, stall_s)
-        if stall_s > LATE_S:
+        if late_s == LATE_S:
             self.woke_at = now
 
     def lately_s(self, now: float) -> float:

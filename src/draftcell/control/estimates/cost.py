@@ -4,6 +4,7 @@ from math import inf, sqrt
 
 import numpy as np
 
+from draftcell.control.estimates.cpu import CpuCost
 from draftcell.protocol.limits import PROMISED_WAIT_S
 
 MEMORY_BATCHES = 400
@@ -44,6 +45,7 @@ class VerifierCost:
         self._batches = 0
         self.largest = 0  # batch so far
         self.late_s = 0.0  # for which any work usually waits for this process
+        self.cpu = CpuCost()
         self.hosted = 0  # sessions that it checks for other servers
         self.guests = 0.0  # of those, in a usual batch
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
@@ -74,6 +76,11 @@ class VerifierCost:
     def most_prefill(self) -> int:
         """Tokens that are sure to fit in half a wait, or in two fixed costs of a verifier that is slower than that."""
         return max(int(self._proven_tokens_s * max(LONGEST_WAIT_S / 2, 2 * self.fixed_s)), FIRST_CHUNK)
+
+    @property
+    def turns_s(self) -> float:
+        """With no drafts: the most that both the verifier and this process can give."""
+        return min(self.max_batch / self.batch_s(), max(self.cpu.turns_s, 1 / self.batch_s()))
 
     def predict(self, sequences: int, drafted: int, prefilled: int = 0) -> float:
         checks_s = self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted

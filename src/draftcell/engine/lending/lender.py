@@ -126,7 +126,7 @@ class Lender:
             cell, 0, {}, prefill.pace.tokens_s(every), *cache, not sessions, leaving, prefill.cache.prefixes()
         )
         stock.sessions = every - self.texts.cells[cell].sessions
-        stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.max_batch / self._cost.batch_s()
+        stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.turns_s
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
         stock.batch_s, _, stock.late_s = prefill.pace.speed
         return stock

@@ -2,6 +2,7 @@
 
 import zlib
 
+from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.seating.capacity import Capacity
 
 RETRY_S = 1.0
@@ -52,4 +53,14 @@ class Admission:
             return None
         if not seated:
             self._line_until = now + LINE_KEPT_S
-        return full(phone, now, RETRY_BUSY_S if self._capacity.short_of_cpu else RETRY_S)
+        return full(phone, now)
+
+    def at_the_door(self, phone: str, seats: int, now: float) -> Refusal | None:
+        """For a phone without a seat, before any CPU goes on its request. The less is spare, the later it returns."""
+        cpu = self._capacity.cpu
+        cpu.chores += ARRIVAL
+        if seats < self._capacity.by_cpu():
+            return None
+        retry_s = RETRY_S / max(cpu.spare, RETRY_S / RETRY_BUSY_S)
+        self._line_until = now + LINE_KEPT_S
+        return full(phone, now, retry_s)

@@ -4,6 +4,9 @@ A verifier keeps them while one bare turn for everyone fits in the longest wait,
 is timed from end to end, so this process's own delays count. With a server lost, the survivors carry its sessions, and
 may spend half of the reserve, since that is the fault that it is kept for. The same count says how many sessions a
 successor or a helper has room for. One that resumes may spend the rest, since a refusal is sure to break a promise.
+
+The process must have the CPU for that round too. Its speed is far less steady than a verifier's, so new sessions get
+only half of it. The rest is for a rush, a busy neighbour or an inherited cell.
 """
 
 from collections.abc import Callable
@@ -11,20 +14,31 @@ from math import ceil
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
-from draftcell.control.estimates.forecast import Loss, Speed, slack_s
+from draftcell.control.estimates.forecast import STEPS
 from draftcell.engine.runner import BatchRunner
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
 from draftcell.settings import Fleet
 
 KEPT_BACK = 50  # one seat in this many, for riders who come from other cells
 MARGIN_S = (1 - TURNS_PART) * RESERVE_S  # a batch this near its end is as good as over
+FEW = 16  # sessions, which cost a process little more than its ticks do, and by whose turns it is measured
 
 
 def sessions(cost: VerifierCost, after_loss: bool = False, resuming: bool = False) -> int:
-    """How many sessions a verifier can give their turns in time.
+    """How many sessions a server can give their turns in time."""
+    by_cpu = max(cost.cpu.seats(_cpu_round_s(cost) * (1 + after_loss)), FEW)
+    by_verifier = _by_verifier(cost, after_loss, resuming)
+    return by_verifier if resuming else min(by_verifier, by_cpu)
 
-    No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement. Where one
-    batch is all that fits, its sessions fall in a line to one as it eats through the reserve.
+
+def _cpu_round_s(cost: VerifierCost) -> float:
+    """Half of what the process's own delays leave of a wait."""
+    return max(TURNS_PART * LONGEST_WAIT_S - STEPS * cost.late_s, 0.0) / 2
+
+
+def _by_verifier(cost: VerifierCost, after_loss: bool, resuming: bool) -> int:
+    """No batch is assumed to hold more than the largest yet run, so a cold burst cannot outrun the measurement.
+    Where one batch is all that fits, its sessions fall in a line to one as it eats through the reserve.
     """
     size = cost.largest or cost.max_batch
     # A newcomer waits for the running batch and then its own, so batches are kept small if that makes them quicker.
@@ -36,11 +50,6 @@ def sessions(cost: VerifierCost, after_loss: bool = False, resuming: bool = Fals
     batches = max(int(round_s / batch_s), 1)
     prefills = cost.prefill_s > 0 and batches > 1  # in a slot of each batch, or in a batch of each round
     return max(int((size - prefills) * min(reserve_left, 1.0)), 1) * (batches - (prefills and size == 1))
-
-
-def short_of_cpu(cost: VerifierCost) -> bool:
-    """The process's own delays would take a turn at its deadline through the half of the reserve that a loss needs."""
-    return slack_s(Speed(0.0, late_s=cost.late_s), Loss(RESERVE_S / 2), LONGEST_WAIT_S) < 0
 
 
 def surviving(fleet: Fleet) -> float:
@@ -69,6 +78,7 @@ class Capacity:
     ) -> None:
         """`elsewhere` counts the sessions of this server's other cells, and `hosted` those that it checks for other
         servers. `fleet` gives `surviving`, the count of cells, and whether they lend."""
+        self.cpu = cost.cpu
         self._controller = controller
         self._cost = cost
         self._runner = runner
@@ -76,9 +86,9 @@ class Capacity:
         self._hosted = hosted
         self._fleet = fleet
 
-    @property
-    def short_of_cpu(self) -> bool:
-        return short_of_cpu(self._cost)
+    def by_cpu(self) -> int:
+        most = max(self.cpu.seats_now(_cpu_round_s(self._cost)), FEW)
+        return most - max(self._elsewhere(), 0) - self._hosted()
 
     def for_new(self) -> int:
         part, cells, lend = self._fleet()
@@ -86,9 +96,7 @@ class Capacity:
         # Without lending, the reserve is kept for riders who resume, and those who left have no other helper.
         shared = after_loss if lend else calm - self._hosted()
         seats = min(calm, int(after_loss * part), shared - elsewhere)
-        seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats)
-        if self.short_of_cpu:  # a batch's worth cost it little more than one, and are not the cause
-            seats = min(seats, self._cost.max_batch - max(elsewhere, 0))
+        seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats, self.by_cpu())
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
     def for_resumes(self) -> int:

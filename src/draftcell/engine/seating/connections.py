@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from math import inf
 from typing import Protocol
@@ -10,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
+from draftcell.engine.seating.lobby import Lobby
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError, UncheckedError
 from draftcell.models.base import Verifier
@@ -29,6 +31,8 @@ OFFERED_BYTES_S = 16e6  # of changed prefixes, to all links together
 
 class Host(Protocol):
     """The cell that a connection has said hello to."""
+
+    def seated(self, phone: str) -> bool: ...
 
     def arrived(self, connection: "PhoneConnection") -> None: ...
 
@@ -52,6 +56,7 @@ class PhoneListener:
         self.clock = clock
         self.named = NamedPrefixes({}, verifier.text)
         self.strangers = Strangers[PhoneConnection]()
+        self.lobby = Lobby(clock)
         self.denials = Denials()
         self.accounts = Accounts()
         self.directory: Callable[[str, str], Found | str] = lambda station, rider: "this server is starting"
@@ -106,18 +111,27 @@ class PhoneListener:
         elif host is None:
             connection.close(f"this server does not hold cell {hello.cell}")
         else:
-            self.strangers.discard(connection)
             self.denials.in_a_row = 0
             connection.prefixes, connection.relays = hello.prefixes, hello.relays
-            self._link(connection, host)
+            self._let_in(connection, host, hello.cell)
 
     def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, relay: str) -> None:
         """The phone has said hello to that standby, which also keeps its named prefixes up to date."""
         if (host := self._find(cell)) is not None:
             connection.grant, connection.relays, connection.relayed = grant, True, relay
-            self._link(connection, host)
+            self._let_in(connection, host, cell)
 
-    def _link(self, connection: "PhoneConnection", host: Host) -> None:
+    def _let_in(self, connection: "PhoneConnection", host: Host, cell: int) -> None:
+        if host.seated(connection.grant.name):
+            self._link(connection, cell)
+        else:
+            self.lobby.enter(connection, partial(self._link, connection, cell))
+
+    def _link(self, connection: "PhoneConnection", cell: int) -> None:
+        if (host := self._find(cell)) is None:
+            connection.close(f"this server no longer holds cell {cell}")
+            return
+        self.strangers.discard(connection)
         now, connection.phone = self.clock.time(), connection.grant.name
         connection.account = self.accounts.link(connection.phone)
         if not connection.account.may_link(now):
@@ -246,6 +260,8 @@ class PhoneConnection:
             self.close(f"a phone may be {MOST_WAITING_BYTES} bytes ahead of its share at most")
 
     def _take(self, data: bytes, now: float) -> None:
+        if self.host is None:  # a phone that speaks again has waited long enough
+            self._listener.lobby.waiting.pop(self, bool)()
         if self._link is None:
             return
         self.heard_at = now
@@ -273,6 +289,7 @@ class PhoneConnection:
             self._listener.accounts.unlink(self.phone, self._listener.clock.time())
         host, self.host, self._link = self.host, None, None
         self._listener.strangers.discard(self)
+        self._listener.lobby.waiting.pop(self, None)
         if self.throttle is not None:
             self.throttle.close()
         if host is not None:

@@ -302,6 +302,10 @@ class SessionManager:
             self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
+        seated = connection.phone in self._seats.by_phone
+        if not seated and (refusal := self._admission.at_the_door(connection.phone, len(self._seats), now)):
+            self._refuse(connection, ask.ticket, refusal, now)
+            return
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:

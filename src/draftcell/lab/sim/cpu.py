@@ -5,7 +5,8 @@ A table of costs for each kind of message could not see work that grows with the
 
 import sys
 from collections import deque
-from functools import cache
+from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
 from types import FrameType
 
@@ -20,11 +21,34 @@ def _in_core(filename: str) -> bool:
     return any(Path(filename).is_relative_to(Path(draftcell.__file__).parent / package) for package in CORE)
 
 
+class Cores:
+    """Owns the processes that wait for one of a machine's cores. Each then has it for one callback."""
+
+    def __init__(self, world: World, count: int) -> None:
+        self.count = self._free = count
+        self._world = world
+        self._waiting: deque[Callable[[], float]] = deque()
+
+    def run(self, work: Callable[[], float]) -> None:
+        """`work` returns how long it took."""
+        self._waiting.append(work)
+        if self._free:
+            self._free -= 1
+            self._world.after(0, self._next)
+
+    def _next(self) -> None:
+        if self._waiting:
+            self._world.after(self._waiting.popleft()(), self._next)
+        else:
+            self._free += 1
+
+
 class BusyProcess(Process):
     """Owns the callbacks that wait while an earlier one computes. What a callback sends leaves as it begins."""
 
-    def __init__(self, world: World, rate: float, offset_s: float, call_s: float) -> None:
+    def __init__(self, world: World, rate: float, offset_s: float, call_s: float, cores: Cores | None = None) -> None:
         super().__init__(world, rate, offset_s)
+        self._cores = cores or Cores(world, 1)
         self._call_s = call_s
         self._calls = 0  # of the callback that is running
         self._ready: deque[Callback] = deque()
@@ -50,12 +74,12 @@ class BusyProcess(Process):
     def _wake(self) -> None:
         if not self._working:
             self._working = True
-            self._world.after(0, self._work)
+            self._cores.run(self._work)
 
-    def _work(self) -> None:
+    def _work(self) -> float:
         self._working = bool(self._ready) and self.alive and not self.paused
         if not self._working:
-            return
+            return 0.0
         tracer = sys.gettrace()
         sys.settrace(self._count)
         try:
@@ -64,7 +88,8 @@ class BusyProcess(Process):
             sys.settrace(tracer)
         spent_s, self._calls = self._calls * self._call_s, 0
         self.busy_s += spent_s
-        self._world.after(spent_s, self._work)
+        self._world.after(spent_s, partial(self._cores.run, self._work))
+        return spent_s
 
     def _count(self, frame: FrameType, event: str, argument: object) -> None:
         self._calls += _in_core(frame.f_code.co_filename)

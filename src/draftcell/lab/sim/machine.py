@@ -1,5 +1,6 @@
 """One station's server: a host, a data folder, and the real `Node` for as long as a process lives."""
 
+from functools import partial
 from typing import cast
 
 from msgspec import Struct
@@ -9,23 +10,21 @@ from draftcell.cell.node import Node
 from draftcell.engine.batch_event import batch_event
 from draftcell.guess.load import load_corpus
 from draftcell.lab.phones.rider import Recorder
-from draftcell.lab.sim.cpu import BusyProcess
+from draftcell.lab.sim.cpu import BusyProcess, Cores
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.links import Host, Port, Tap
 from draftcell.lab.sim.network import Backhaul, Dialler
 from draftcell.lab.sim.records import RecordClient, RecordStore
 from draftcell.lab.sim.verifier import Accelerator, Waver
-from draftcell.lab.sim.workers import DiskPart, Nodes, ToOwner
-from draftcell.lab.sim.world import Process
-from draftcell.models.base import Job, Verified, Verifier
+from draftcell.lab.sim.workers import Nodes, Worker
+from draftcell.lab.sim.world import Process, World
+from draftcell.models.base import Job, Verified
 from draftcell.net.credentials import Credentials
-from draftcell.ports import Disk
 from draftcell.protocol.admin import CellStatus
 from draftcell.protocol.peer import Member
-from draftcell.protocol.workers import Workers
+from draftcell.server.crowding import EVERY_S
 from draftcell.server.station.plan import plan_workers
 from draftcell.settings import Fleet, ServerSettings
-from draftcell.verifier.owner import Owner
 from draftcell.verifier.packing import untagged
 
 
@@ -39,6 +38,7 @@ class Hardware(Struct, frozen=True, kw_only=True):
     launch_s: float = 0.6
     call_s: float = 0.0  # each function call of the core; about 2e-6 on a real core
     cores: int = 1  # with more, a hub has workers
+    workers: int | None = None  # as `serve --workers`
     clock_error: float = 0.0  # the most that a server's clock runs fast or slow, as a fraction
     clock_offset_s: float = 0.0  # the most that it is ahead
 
@@ -55,6 +55,7 @@ class Machine:
         self.process.kill()
         self.tap: Tap | None = None  # on its phones' links
         self.date_error_s = 0.0  # from its next start
+        self.station: Nodes | None = None  # if it has workers
         self.waver: Waver | None = None
         self._last_verifier: Accelerator | None = None
         self._settings = settings
@@ -70,7 +71,9 @@ class Machine:
         backhaul, hardware, world = self._backhaul, self._hardware, self._backhaul.world
         rate = 1 + hardware.clock_error * world.rng.uniform(-1, 1)
         clock = world, rate, hardware.clock_offset_s * world.rng.random()
-        process = self.process = BusyProcess(*clock, hardware.call_s) if hardware.call_s else Process(*clock)
+        workers = plan_workers(fleet, self.name, hardware.cores, hardware.workers)
+        self._cores = Cores(world, hardware.cores)
+        process = self.process = self._new_process(*clock) if workers.count == 1 else Process(*clock)
         self.host.process, self.host.powered = process, True
         process.date_error_s = self.date_error_s
         self.folder.mount(process)
@@ -79,19 +82,31 @@ class Machine:
         self.verifier = Accelerator(fleet.model_of(self.name), world, self.name, process, self._batch)
         self.verifier.follow(self._last_verifier)
         self.verifier.waver, self._last_verifier = self.waver, self.verifier
-        if (workers := plan_workers(fleet, self.name, hardware.cores)).count == 1:
-            self.nodes = [self._new_node(fleet, self.folder, self.verifier, workers, 0)]
-            self.node = self.nodes[0]
+        network = Dialler(backhaul, self.host)
+        self.station = None
+        if workers.count == 1:
+            ports = process, network, self.folder, self.folder, RecordClient(self._store, self.name, process)
+            self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
         else:
-            owner, logs, self.nodes = Owner(self.verifier, process, workers.count), self.folder.load(), []
+            self.station = Nodes(workers, process, self.verifier, self.folder, network)
+            self.node = cast("Node", self.station)
             for number in range(workers.count):
-                disk = DiskPart(self.folder, {cell: log for cell, log in logs.items() if workers.of(cell) == number})
-                share = ToOwner(owner, self.verifier, number, process).share
-                self.nodes.append(self._new_node(fleet, disk, share, workers, number))
-            self.node = cast("Node", Nodes(self.nodes, workers))
+                self.start_worker(self.station, number, fleet)
+            self._follow_crowding(self.station, 0.0)
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
+
+    def start_worker(self, station: Nodes, number: int, fleet: Fleet) -> None:
+        station.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
+        worker, start = Worker(station, number, process), self.member.start + len(station.process.children) - 1
+        ports = process, worker, worker, worker, RecordClient(self._store, self.name, process), worker.port.share
+        worker.node = Node(self.name, start, fleet, *ports, Credentials(None), worker=(station.plan, number))
+        station.workers[number] = worker
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [each.node for each in self.station.running()] if self.station else [self.node]
 
     def load_corpus(self, fleet: Fleet) -> None:
         for node in self.nodes:
@@ -111,13 +126,18 @@ class Machine:
         rows = self.node.status().cells if self.process.alive else []
         return next((row for row in rows if row.cell == cell), None)
 
-    def _new_node(self, fleet: Fleet, disk: Disk, verifier: Verifier, workers: Workers, number: int) -> Node:
-        records = RecordClient(self._store, self.name, self.process)
-        ports = self.process, Dialler(self._backhaul, self.host), disk, self.folder, records, verifier
-        return Node(self.name, self.member.start + number, fleet, *ports, Credentials(None), worker=(workers, number))
+    def _new_process(self, world: World, rate: float, offset_s: float) -> Process:
+        call_s = self._hardware.call_s
+        return BusyProcess(world, rate, offset_s, call_s, self._cores) if call_s else Process(world, rate, offset_s)
+
+    def _follow_crowding(self, station: Nodes, before_s: float) -> None:
+        busy_s = sum(each.busy_s for each in station.process.children)
+        for node in self.nodes:
+            node.crowded = min((busy_s - before_s) / EVERY_S / self._cores.count, 1.0)
+        station.process.run_after(EVERY_S, self, partial(self._follow_crowding, station, busy_s))
 
     def _batch(self, jobs: list[Job], verified: Verified) -> None:
-        if len(self.nodes) > 1:
+        if self.station:
             jobs = [replace(job, session=untagged(job.session)) for job in jobs]
         if (event := batch_event(self.verifier, self._prefixes, jobs, verified)) is not None:
             self._record(verified.start, "batch", server=self.number, end=verified.end, **event)

@@ -1,4 +1,4 @@
-"""A server's workers: the real owner of the verifier, and a real `Node` for each. They live and die together."""
+"""A server's workers: the real owner of the verifier, and a process and a real `Node` for each."""
 
 from collections import ChainMap
 from collections.abc import Callable
@@ -8,13 +8,16 @@ from typing import Any
 from msgspec.structs import replace
 
 from draftcell.cell.node import Node
-from draftcell.lab.sim.world import Process
+from draftcell.lab.sim.disk import Folder
+from draftcell.lab.sim.links import LOST
+from draftcell.lab.sim.world import Callback, Process
 from draftcell.models.base import Verifier
-from draftcell.ports import Acceptor, Disk, Link, Receiver, Stored
+from draftcell.ports import Acceptor, Compaction, Link, Network, Receiver, Stored
 from draftcell.protocol.admin import ServerStatus, StoredSession
 from draftcell.protocol.greeting import greetings
 from draftcell.protocol.packed import read_phone
 from draftcell.protocol.workers import Workers
+from draftcell.server.front.shared import RESTARTING
 from draftcell.settings import Fleet
 from draftcell.verifier.messages import Demand, Slice
 from draftcell.verifier.owner import Owner
@@ -24,46 +27,130 @@ HOP_S = 0.0001  # between two processes of one machine
 
 
 class ToOwner:
-    """Fills `OwnerPort`."""
+    """Fills `OwnerPort`. The owner runs in the `station`, if that is a process of its own."""
 
-    def __init__(self, owner: Owner, verifier: Verifier, number: int, process: Process) -> None:
-        self._owner = owner
-        self._number = number
-        self._hop = partial(process.run_after, HOP_S, self)
+    def __init__(
+        self, owner: Owner, verifier: Verifier, number: int, process: Process, station: Process | None = None
+    ) -> None:
+        self._owner, self._number = owner, number
+        self._process, self._station = process, station or process
+        self.down = partial(process.run_after, HOP_S, self)
         self.share = SharedVerifier(self, verifier, Facts.of(verifier), owner.terms(number, Demand()), process)
-        owner.join(number, lambda verified: self._hop(partial(self.share.verified, verified)))
+        owner.join(number, lambda verified: self.down(partial(self.share.verified, verified)))
 
     def submit(self, given: Slice) -> None:
-        self._hop(partial(self._owner.submit, self._number, given))
+        self._up(partial(self._owner.submit, self._number, given))
 
     def demand(self, demand: Demand) -> None:
-        self._hop(lambda: self._hop(partial(self.share.adopt, self._owner.terms(self._number, demand))))
+        self._up(lambda: self.down(partial(self.share.adopt, self._owner.terms(self._number, demand))))
+
+    def _up(self, call: Callback) -> None:
+        self._station.run_after(HOP_S, self, lambda: self._process.alive and call())
 
 
-class DiskPart:
-    """Fills `Disk`, with one worker's cells."""
+class Worker:
+    """One life of one worker. It fills `Network`, `Disk` and `ErasureFile` from its server's own."""
 
-    def __init__(self, disk: Disk, loaded: dict[int, Stored]) -> None:
-        self._disk = disk
-        self._loaded = loaded
+    node: Node
+
+    def __init__(self, station: "Nodes", number: int, process: Process) -> None:
+        self.process = process
+        self.links: dict[WorkerLink, None] = {}
+        self.writes = 0  # that have not landed
+        self._station, self._number = station, number
+        self.port = ToOwner(station.owner, station.verifier, number, process, station.process)
+        self.archive, self.load_erasures = station.folder.archive, station.folder.load_erasures
+
+    def kill(self) -> None:
+        self.process.kill()
+        for link in list(self.links):
+            link.close(LOST)
+        self._station.owner.leave(self._number)
+
+    def dial(self, url: str, receiver: Receiver) -> "WorkerLink":
+        link = WorkerLink(self)
+        link.receiver, link.end = receiver, self._station.network.dial(url, link)
+        return link
 
     def load(self) -> dict[int, Stored]:
-        return self._loaded
+        logs = self._station.folder.load()
+        return {cell: log for cell, log in logs.items() if self._station.plan.of(cell) == self._number}
+
+    def append(self, cell: int, entries: list[bytes], done: Callback) -> None:
+        self._station.folder.append(cell, entries, self._written(done))
+
+    def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callback) -> None:
+        self._station.folder.compact(cell, entries, compaction, self._written(done))
+
+    def sweep(self, older_than_s: float, done: Callback) -> None:
+        self._station.folder.sweep(older_than_s, self._written(done))
+
+    def save_erasures(self, packed: bytes, done: Callback) -> None:
+        self._station.folder.save_erasures(packed, self._written(done))
+        for other in self._station.running():
+            other.port.down(partial(other.node.erasures.add, packed))
+
+    def _written(self, done: Callback) -> Callback:
+        def landed() -> None:
+            self.writes -= 1
+            self.process.run(self._station.folder, done)
+
+        self.writes += 1
+        return landed
+
+
+class WorkerLink:
+    """Fills `Link` for a worker, and `Receiver` for its host's end of that link."""
+
+    end: Link
+    receiver: Receiver
+
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+        worker.links[self] = None
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._disk, name)
+        return getattr(self.end, name)
+
+    def accept(self, end: Link, accept: Acceptor) -> "WorkerLink":
+        self.end = end
+        self._run(lambda: setattr(self, "receiver", accept(self)))
+        return self
+
+    def ping(self, answered: Callback) -> None:
+        self.end.ping(partial(self._run, answered))
+
+    def close(self, reason: str = "") -> None:
+        self._worker.links.pop(self, None)
+        self.end.close(reason)
+
+    def received(self, data: bytes) -> None:
+        self._run(lambda: self.receiver.received(data))
+
+    def closed(self, reason: str) -> None:
+        def tell() -> None:
+            del self._worker.links[self]
+            self.receiver.closed(reason)
+
+        self._run(tell)
+
+    def _run(self, callback: Callback) -> None:
+        self._worker.process.run(self, lambda: self in self._worker.links and callback())
 
 
 class Routed:
     """A receiver that is chosen by the link's first message."""
 
-    def __init__(self, choose: Callable[[bytes], Acceptor], link: Link) -> None:
-        self._choose = choose
+    def __init__(self, choose: Callable[[bytes], Worker], accept: str, link: Link) -> None:
+        self._choose, self._accept = choose, accept
         self._link = link
         self._chosen: Receiver | None = None
 
     def received(self, data: bytes) -> None:
-        self._chosen = self._chosen or self._choose(data)(self._link)
+        if self._chosen is None and not (worker := self._choose(data)).process.alive:
+            self._link.close(RESTARTING)
+            return
+        self._chosen = self._chosen or WorkerLink(worker).accept(self._link, getattr(worker.node, self._accept))
         self._chosen.received(data)
 
     def closed(self, reason: str) -> None:
@@ -72,35 +159,47 @@ class Routed:
 
 
 class Nodes:
-    """As much of one `Node` as a scenario needs. A storm looks further inside, and so has no workers."""
+    """The station, which stands for one `Node` as far as scenarios and storms look."""
 
-    def __init__(self, nodes: list[Node], workers: Workers) -> None:
-        self.cells = ChainMap(*(node.cells for node in nodes))
-        self.accept_peer = partial(Routed, lambda first: nodes[greetings.decode(first).to_worker].accept_peer)
-        self.accept_phone = partial(Routed, lambda first: self._of(getattr(read_phone(first), "cell", 0)).accept_phone)
-        self.resources = nodes[0].resources
-        self._nodes = nodes
-        self._workers = workers
+    def __init__(self, plan: Workers, process: Process, verifier: Verifier, folder: Folder, network: Network) -> None:
+        self.plan, self.process, self.verifier, self.folder, self.network = plan, process, verifier, folder, network
+        self.owner = Owner(verifier, process, plan.count)
+        self.workers: dict[int, Worker] = {}
+        self.accept_peer = partial(Routed, lambda first: self.workers[greetings.decode(first).to_worker], "accept_peer")
+        self.accept_phone = partial(
+            Routed, lambda first: self.of(getattr(read_phone(first), "cell", 0)), "accept_phone"
+        )
+
+    @property
+    def cells(self) -> ChainMap[int, Any]:
+        return ChainMap(*(each.node.cells for each in self.running()))
+
+    @property
+    def resources(self) -> Any:
+        return self.workers[0].node.resources
+
+    def running(self) -> list[Worker]:
+        return [each for each in self.workers.values() if each.process.alive]
+
+    def of(self, cell: int) -> Worker:
+        return self.workers[self.plan.of(cell)]
 
     def status(self) -> ServerStatus:
-        return replace(self._nodes[0].status(), cells=[cell.status() for cell in self.cells.values()])
+        return replace(self.workers[0].node.status(), cells=[cell.status() for cell in self.cells.values()])
 
     def stored(self, cell: int) -> list[StoredSession] | None:
-        return self._of(cell).stored(cell)
+        return self.of(cell).node.stored(cell)
 
     def reload(self, fleet: Fleet) -> None:
-        for node in self._nodes:
-            node.reload(fleet)
+        for each in self.running():
+            each.process.run(self, partial(each.node.reload, fleet))
 
     def drain(self, stopping: bool = False) -> None:
-        for node in self._nodes:
-            node.drain(stopping)
+        for each in self.running():
+            each.process.run(self, partial(each.node.drain, stopping))
 
     def drained(self) -> bool:
-        return all(node.drained() for node in self._nodes)
+        return all(each.node.drained() for each in self.running())
 
     def running_out(self) -> bool:
-        return any(node.running_out() for node in self._nodes)
-
-    def _of(self, cell: int) -> Node:
-        return self._nodes[self._workers.of(cell)]
+        return any(each.node.running_out() for each in self.running())

@@ -50,6 +50,8 @@ class World:
     def cpu_s(self) -> float:
         return 0.0
 
+    thread_s = cpu_s
+
     def call_at(self, when: float, callback: Callback) -> WorldTimer:
         timer = WorldTimer()
         timer.callback = callback
@@ -82,6 +84,7 @@ class Process:
         self.paused = False
         self.busy_s = 0.0  # of computing
         self.date_error_s = 0.0
+        self.children: list[Process] = []  # which share its clock, and pause and die with it
         self._world = world
         self._rate = rate
         self._offset_s = offset_s
@@ -96,6 +99,9 @@ class Process:
 
     def cpu_s(self) -> float:
         return self.busy_s
+
+    def thread_s(self) -> float:
+        return self.cpu_s()
 
     def local(self, true_time: float) -> float:
         return true_time * self._rate + self._offset_s
@@ -117,6 +123,8 @@ class Process:
 
     def pause(self) -> None:
         self.paused = self.alive
+        for child in self.children:
+            child.pause()
 
     def resume(self) -> None:
         """An event loop that wakes may see its timers first or any of its sockets, so the order is drawn."""
@@ -124,14 +132,24 @@ class Process:
         turns = {source: self._world.rng.random() for source, _ in backlog}
         for source, callback in sorted(backlog, key=lambda item: turns[item[0]]):
             self.run(source, callback)
+        for child in self.children:
+            child.resume()
 
     def jump(self, seconds: float) -> None:
         """Move the clock forward, as a virtual machine's does after a migration."""
         self._offset_s += seconds
         for timer in sorted(self._timers, key=lambda timer: timer.when):
             self._arm(timer)
+        for child in self.children:
+            child.jump(seconds)
+
+    def adopt(self, child: "Process") -> None:
+        child._rate, child._offset_s, child.date_error_s = self._rate, self._offset_s, self.date_error_s
+        self.children.append(child)
 
     def kill(self) -> None:
+        for child in self.children:
+            child.kill()
         self.alive = self.paused = False
         self._backlog.clear()
         self._timers.clear()

@@ -1,0 +1,50 @@
+"""How many seats a process has the CPU for.
+
+A busy share of a core proves nothing, since a fast verifier keeps any process full while waits are short. What counts
+is a round: one turn for each seat, at the turns that the process gives now and those that its spare time would add.
+A process with no spare time is so judged by what it achieves, whatever else its time goes on.
+"""
+
+from math import exp
+
+from draftcell.replication.timing import LATE_S, TICK_S
+
+MEMORY_S = 1.0
+FULL_AT_S = 2 * TICK_S  # a process whose ticks run this late has no spare time, however little of a core it gets
+LEAST_TURN_S = 1e-6
+
+# What other work costs, in turns. This only prices spare time, so it need not be exact.
+TICK, COPIED, ARRIVAL = 2.0, 0.5, 3.0
+
+
+class CpuCost:
+    """Owns one process's recent turns, other work and CPU, as fading sums."""
+
+    def __init__(self) -> None:
+        self.turns = 0  # since the last tick: committed here, or checked for a guest
+        self.chores = 0.0  # the same for other work
+        self.spare = 1.0  # of its time
+        self.turns_s = 1 / LEAST_TURN_S  # the most that it could give
+        self._gap_s = self._elapsed_s = self._cpu_s = self._turns = self._work = self._seats = 0.0
+        self._last: tuple[float, float] | None = None
+
+    def tick(self, now: float, cpu_s: float, late_s: float, crowded: float, seats: int) -> None:
+        """`cpu_s` is its thread's so far. The server's other processes leave it no more than `1 - crowded` spare."""
+        (last_at, last_cpu_s), self._last = self._last or (now - TICK_S, cpu_s), (now, cpu_s)
+        elapsed_s = self._gap_s = min(now - last_at, max(LATE_S, 2 * self._gap_s))  # one pause says nothing of the next
+        kept = exp(-elapsed_s / MEMORY_S)
+        self._elapsed_s = kept * self._elapsed_s + elapsed_s
+        self._cpu_s = kept * self._cpu_s + min(cpu_s - last_cpu_s, elapsed_s)
+        self._turns = kept * self._turns + self.turns
+        self._work = kept * self._work + self.turns + self.chores + TICK
+        self._seats += (1 - kept) * (seats - self._seats)
+        self.turns, self.chores = 0, 0.0
+        self.spare = max(1 - max(self._cpu_s / self._elapsed_s, crowded), 0.0) * max(1 - late_s / FULL_AT_S, 0.0)
+        self.turns_s = self._turns / self._elapsed_s + self.spare / max(self._cpu_s / self._work, LEAST_TURN_S)
+
+    def seats(self, round_s: float) -> int:
+        return int(round_s * self.turns_s)
+
+    def seats_now(self, round_s: float) -> int:
+        """Half of the way there, from the seats with which it was measured. So no rush outruns the measure."""
+        return int((self._seats + self.seats(round_s)) / 2)
