@@ -31,6 +31,7 @@ from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.candidates_file import former_candidates
 from draftcell.server.corpus import CorpusLoader
+from draftcell.server.crowding import follow_crowding
 from draftcell.server.front.port import PhonePort, attach
 from draftcell.server.host import HostChecks
 from draftcell.server.keeper import Keeper, Obey
@@ -95,6 +96,8 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
         await phones.listen(node.resources.fleet)
         await phones.publish(node.resources.fleet, texts)
         reloader.open_directory()
+        crowding = follow_crowding([phones.pid], list, partial(setattr, node, "crowded"))
+        stack.callback(asyncio.create_task(crowding).cancel)
         stack.callback(keeper.follow(site, held.store, reloader.reload).cancel)
         with listening_on(site.host):  # last, since whoever is told that it serves must find the phones' port open
             await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))

@@ -23,6 +23,7 @@ from draftcell.records.client import opened
 from draftcell.replication.context import logger
 from draftcell.server import process
 from draftcell.server.admin import admin_port
+from draftcell.server.crowding import follow_crowding
 from draftcell.server.front import SHARED
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
@@ -101,7 +102,9 @@ class Station:
     async def until_stopped(self, signals: Signals) -> None:
         """Signals mean what they do to any server. Each worker drains its own cells, and ends when they have gone."""
         signals.catch(signal.SIGINT)
-        for chore in (self._watch(), self._obey(signals)):
+        fronts, tell = [front.pid for front in self.fronts], partial(self._tell_all, "crowded")
+        crowding = follow_crowding(fronts, lambda: [life.process.pid for life in self.lives], tell)
+        for chore in (self._watch(), self._obey(signals), crowding):
             self._stack.callback(asyncio.create_task(chore).cancel)
         keepers = [asyncio.create_task(self._keep(number)) for number in range(len(self.lives))]
         for keeper in keepers:

@@ -154,6 +154,9 @@ class Worker:
     def adopt(self, terms: Terms) -> None:
         self._verifier.adopt(terms)
 
+    def crowded(self, part: float) -> None:
+        self._node.crowded = part
+
     def erased(self, packed: bytes) -> None:
         self._node.erasures.add(packed)
 
