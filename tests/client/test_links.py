@@ -188,6 +188,20 @@ def test_a_dial_that_a_power_cut_left_hanging_is_repeated_once_its_server_leads(
     world.check_dials(A, 2000)
 
 
+def test_a_hanging_dial_is_repeated_too_if_its_server_leads_an_epoch_that_was_used_before():
+    """As after the record and the disks were put back."""
+    world = admitted()
+    world.close(A, "")
+    world.check_dials(B, 0)
+    world.close(B, "")
+    world.check_dials(C, 0)
+    world.close(C, "")
+    world.check_dials(A, 1000)
+    world.check_dials(B, 3000)
+    status(world, B, epoch=1)
+    world.check_dials(A, 2000)
+
+
 def test_garbage_from_a_server_costs_only_that_link():
     world = admitted()
     world.links[A].receiver.received(b"\xc1")

@@ -322,7 +322,8 @@ export class Links {
       return;
     }
     const now = this.#now();
-    const link = { url, socket, status: null, dialledAt: now, heardAt: now, dialledIn: this.#epoch, relayAskedAt: 0 };
+    const dialledIn = this.#anyOpen ? this.#epoch : 0; // a cell that has lost its past may repeat an epoch
+    const link = { url, socket, status: null, dialledAt: now, heardAt: now, dialledIn, relayAskedAt: 0 };
     if (beside) this.#beside = link;
     else this.#links.set(url, link);
     this.#shunned.delete(url);

@@ -198,6 +198,20 @@ test("a dial that a power cut left hanging is repeated once its server leads", (
     dials(B, 200),
   ));
 
+test("a hanging dial is repeated too if its server leads an epoch that was used before", (t) =>
+  new Script(t).run(
+    ...admitted({ servers: [A, B] }),
+    close(A),
+    dials(B),
+    close(B),
+    dials("ws://c"),
+    close("ws://c"),
+    dials(A, 1000),
+    dials(B, 3000),
+    status(B, { serving: false, servers: [A, B] }),
+    dials(A, 2000),
+  ));
+
 test("when the last link falls silent, the others' waits are forgotten", (t) =>
   new Script(t).run(
     ...withSpare,

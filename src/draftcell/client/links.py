@@ -85,7 +85,7 @@ class Line:
         self.relay_asked_at = -inf
         self.greeted = False
         self._links = links
-        self.dialled_in = links.known_epoch
+        self.dialled_in = links.known_epoch if links.any_open else 0  # a cell that has lost its past may repeat one
         self.link = network.dial(url, self)
 
     @property
