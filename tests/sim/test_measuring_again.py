@@ -22,6 +22,19 @@ def test_a_cell_returns_to_a_home_that_had_room_but_was_too_slow_for_the_move():
     sim.conclude()
 
 
+def test_a_cell_does_not_return_to_a_home_whose_only_slow_batch_was_taken_for_a_hang():
+    sim = running({"count": 6, "reply_tokens": 3000}, fixed_ms=100)
+    home = sim.primary()
+    home.verifier.slow_to(1000)
+    sim.run_until(lambda: sim.primary() is not home, 2, "a handover")
+    for _ in range(30):
+        sim.run_for(0.5)
+        assert sim.primary() is not home
+    home.verifier.slow_to(100)
+    sim.run_until(sim.at_home, 12, "the return home")
+    sim.conclude()
+
+
 def test_trial_batches_give_way_to_a_cell_that_fails_over():
     sim, home = with_a_slow_home(1100)
     runner, _, other = home.node.resources.loop.runner, *sorted(sim.members()[1:], key=lambda each: each is not home)

@@ -237,7 +237,7 @@ class Cell:
             reached = reach.answering(self.connections, prepare.phones, now)
             loop = self._resources.loop
             doubted = prepare.slower or loop.runner.slow or self.condition().lacks(len(self.connections))
-            if prepare.planned and doubted:
+            if prepare.planned and (doubted or loop.runner.unproven):
                 loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
             waiting_for = self._lacking() if prepare.planned else ""
             pace = self._resources.prefill.pace
@@ -254,6 +254,8 @@ class Cell:
         role, runner = self.replica.role, self._resources.loop.runner
         if runner.slow:
             return "its verifier is slow"
+        if runner.unproven:
+            return "its verifier has hung, and is being measured again"
         return "" if isinstance(role, Primary) or role.in_step else "it is catching up"
 
     # From the phones.

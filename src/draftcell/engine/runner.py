@@ -43,6 +43,7 @@ class BatchRunner:
         self._warmed_up = False
         self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
         self._probing_again = False
+        self._unproven = 0  # batches, until those since it last hung are most of the recent ones
         self._probed_at = self._late_at = -inf
         self._probe(None)
 
@@ -53,6 +54,11 @@ class BatchRunner:
     @property
     def slow(self) -> bool:
         return median(self._recent) > SLOW
+
+    @property
+    def unproven(self) -> bool:
+        """It has hung, and has run too few batches since to show whether it is slow."""
+        return self._unproven > 0
 
     def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         """Measure an idle verifier again. Slow batches among these leave the fit alone, or slow would become usual."""
@@ -88,6 +94,8 @@ class BatchRunner:
             self.batches -= 1
             self.due_at = verified.end + (self.last_s if self.batches else 0.0)
             if self.measured and verified.typical:
+                hung = verified.end - verified.start > predicted_s + self._verifier.patience_s
+                self._unproven = RECENT_BATCHES // 2 + 1 if hung and not self._probing_again else self._unproven - 1
                 self._recent.append((verified.end - verified.start) / predicted_s)
                 if verified.end - verified.start <= max(SLOW * predicted_s, predicted_s + LATE_S / RECENT_BATCHES):
                     self._late_at = -inf

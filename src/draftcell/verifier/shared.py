@@ -179,6 +179,10 @@ class SliceRunner(BatchRunner):
     def slow(self) -> bool:
         return self._shared.cost.terms.slow
 
+    @property
+    def unproven(self) -> bool:
+        return False  # the owner's trial batches are no slices, and would never clear it
+
     def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         self._shared.wants_probe = True
 
