@@ -115,7 +115,7 @@ With no primary:
 - If you can tell, also move on when a machine has not accepted in 0.5 s, or 1.5 s if it has just won an epoch. Double that after each miss.
 - Dial at once a server that a `Status` names first. Leave the others for 1.5 s from that link's first `Status` or the primary's loss.
 - Before redialling, wait with jitter: 0.4 s for the first server, 1.2 s for others, and 2.5 s for a silent one, unless a live link names it first.
-- A power cut may close no link. So stop waiting for a server that a newer epoch names first, and replace a dial to it that has been opening for 3.5 s (5 s with TLS). To a dial that was made with no link open, every epoch is newer, since a cell that has lost its record and disks may repeat one.
+- A power cut may close no link. So stop waiting for a server that a newer epoch names first, and replace a dial to it that has been opening for 3.5 s (5 s with TLS). A dial that is made with no link open compares with the epoch of the last primary, since a cell that has lost its record and disks may repeat one.
   When the last link falls silent, or closes in a browser, stop waiting for the others.
 - While every dial fails, try the others only straight after the first, so that it gets the uplink when the radio returns.
 

@@ -191,6 +191,7 @@ def test_a_dial_that_a_power_cut_left_hanging_is_repeated_once_its_server_leads(
 def test_a_hanging_dial_is_repeated_too_if_its_server_leads_an_epoch_that_was_used_before():
     """As after the record and the disks were put back."""
     world = admitted()
+    status(world, A, epoch=2)
     world.close(A, "")
     world.check_dials(B, 0)
     world.close(B, "")
@@ -198,7 +199,7 @@ def test_a_hanging_dial_is_repeated_too_if_its_server_leads_an_epoch_that_was_us
     world.close(C, "")
     world.check_dials(A, 1000)
     world.check_dials(B, 3000)
-    status(world, B, epoch=1)
+    status(world, B, epoch=2)
     world.check_dials(A, 2000)
 
 

@@ -88,6 +88,7 @@ export class Links {
   #crawling = false;
   #spareAt = null;
   #epoch = 0;
+  #servedIn = 0;
   #deniedAt = null;
   /** The servers that have denied the phone in this search for a primary. */
   #deniedBy = new Set();
@@ -322,7 +323,8 @@ export class Links {
       return;
     }
     const now = this.#now();
-    const dialledIn = this.#anyOpen ? this.#epoch : 0; // a cell that has lost its past may repeat an epoch
+    // A cell that has lost its past may repeat an epoch in which it never served this phone.
+    const dialledIn = this.#anyOpen ? this.#epoch : Math.min(this.#epoch, this.#servedIn);
     const link = { url, socket, status: null, dialledAt: now, heardAt: now, dialledIn, relayAskedAt: 0 };
     if (beside) this.#beside = link;
     else this.#links.set(url, link);
@@ -503,7 +505,7 @@ export class Links {
     }
     link.status = status;
 
-    if (switched) this.primary = link;
+    if (switched) [this.primary, this.#servedIn] = [link, status.epoch];
     else if (link === old && !status.serving) this.#losePrimary(relayEnded);
 
     const trusted = this.primary

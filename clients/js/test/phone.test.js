@@ -201,6 +201,7 @@ test("a dial that a power cut left hanging is repeated once its server leads", (
 test("a hanging dial is repeated too if its server leads an epoch that was used before", (t) =>
   new Script(t).run(
     ...admitted({ servers: [A, B] }),
+    status(A, { epoch: 2, serving: false, servers: [A, B] }),
     close(A),
     dials(B),
     close(B),
@@ -208,7 +209,7 @@ test("a hanging dial is repeated too if its server leads an epoch that was used 
     close("ws://c"),
     dials(A, 1000),
     dials(B, 3000),
-    status(B, { serving: false, servers: [A, B] }),
+    status(B, { epoch: 2, serving: false, servers: [A, B] }),
     dials(A, 2000),
   ));
 

@@ -85,7 +85,8 @@ class Line:
         self.relay_asked_at = -inf
         self.greeted = False
         self._links = links
-        self.dialled_in = links.known_epoch if links.any_open else 0  # a cell that has lost its past may repeat one
+        # A cell that has lost its past may repeat an epoch in which it never served this phone.
+        self.dialled_in = links.known_epoch if links.any_open else min(links.known_epoch, links.epoch)
         self.link = network.dial(url, self)
 
     @property
