@@ -1,4 +1,8 @@
-"""A trip-help assistant for a cell with a real model. Each line of input is a turn of one conversation."""
+"""A trip-help assistant for a cell with a real model. Each line of input is a turn of one conversation.
+
+A line like `/notice No trains to Watford until 18:00.` does what the station's operator would in a disruption, and the
+assistant then answers from that notice. `/notice` alone brings the timetable back.
+"""
 
 import argparse
 import asyncio
@@ -6,6 +10,7 @@ import json
 import secrets
 import sys
 import threading
+import urllib.request
 from concurrent.futures import Future
 from datetime import datetime, timedelta
 
@@ -15,6 +20,7 @@ from draftcell.client import (
     Client,
     ClientError,
     Decoding,
+    Notice,
     Request,
     Tool,
     chat_blocks,
@@ -43,30 +49,44 @@ def departures(to: str) -> str:
     return f"The next train to {to} leaves at {leaves:%H:%M} from platform {platform}."
 
 
+def publish(admin_port: int, text: str) -> None:
+    """Any server of the fleet takes this call. A cell of `draftcell up` has no secret, so any token will do."""
+    tools = [] if text else [{key: getattr(DEPARTURES, key) for key in ("name", "description", "parameters")}]
+    url, body = f"http://127.0.0.1:{admin_port}/cells/0/notice", json.dumps({"text": text, "tools": tools}).encode()
+    try:
+        with urllib.request.urlopen(urllib.request.Request(url, body, {"Authorization": "Bearer -"}, method="PUT")):
+            print("[published]", flush=True)
+    except OSError as error:
+        print(f"[not published: {error}]", flush=True)
+
+
 class Assistant:
     def __init__(self, client: Client, text: Text, system: str, may_skip_lookup: bool) -> None:
         self._client = client
         self._text = text
-        self._system = ChatMessage("system", system)
+        self._system = system
         self._turns: list[list[ChatMessage]] = []
-        self._calling = tool_grammar([DEPARTURES], required=not may_skip_lookup, parallel=False)
+        self._may_skip_lookup = may_skip_lookup
 
     async def answer(self, question: str) -> None:
-        turn = [ChatMessage("user", question)]
+        turn, notice = [ChatMessage("user", question)], await self._client.notice()
+        notice = notice if notice.version else Notice(tools=(DEPARTURES,))  # nothing has been published yet
         self._turns = [*self._turns[-TURNS_KEPT:], turn]
-        turn.append(await self._generate(self._calling))
+        calling = tool_grammar(notice.tools, required=not self._may_skip_lookup, parallel=False) if notice.tools else ""
+        turn.append(await self._generate(notice, calling))
         for call in turn[-1].calls:
             result = departures(**json.loads(call.arguments))  # the grammar allows no other name or arguments
             print(f"[departures({call.arguments}): {result}]", flush=True)
             turn.append(ChatMessage("tool", result))
         if turn[-1].role == "tool":
-            turn.append(await self._generate(ONE_SENTENCE))
+            turn.append(await self._generate(notice, ONE_SENTENCE))
         print(f"  (from {self._client.primary})", flush=True)
 
-    async def _generate(self, grammar: str) -> ChatMessage:
+    async def _generate(self, notice: Notice, grammar: str) -> ChatMessage:
         """The model's next message, whose text is shown as it becomes final. A failover is only a pause."""
-        messages = [self._system, *(message for turn in self._turns for message in turn)]
-        prefix, prompt = chat_blocks(self._text, messages, [DEPARTURES])
+        system = ChatMessage("system", notice.after(self._system))
+        messages = [system, *(message for turn in self._turns for message in turn)]
+        prefix, prompt = chat_blocks(self._text, messages, notice.tools)
         request = Request(prompt, secrets.randbits(63), MAX_TOKENS, prefix=prefix, decoding=Decoding(grammar=grammar))
         reader, said = CallReader(), ""
         async for text in self._client.ask(request).text():
@@ -95,7 +115,9 @@ async def main(options: argparse.Namespace) -> None:
         assistant = Assistant(client, text, system, options.may_skip_lookup)
         print(f"Ask about trains to {', '.join(TIMETABLE)}. Ctrl-D quits.", flush=True)
         while line := await asyncio.wrap_future(next_line()):
-            if line.strip():
+            if line.startswith("/notice"):
+                await asyncio.to_thread(publish, options.port + 2, line.removeprefix("/notice").strip())
+            elif line.strip():
                 await assistant.answer(line.strip())
 
 

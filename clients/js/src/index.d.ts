@@ -48,6 +48,27 @@ export interface RankedDrafter {
 /** While it says that it is `loading`, it is not asked. Unless it is `cheap`, it rests when it wins nothing. */
 export type Drafter = (ChainDrafter | RankedDrafter) & { readonly loading?: boolean; readonly cheap?: boolean };
 
+export interface Tool {
+  name: string;
+  description?: string;
+  /** A JSON schema for its arguments. */
+  parameters?: object;
+  /** Refuse a schema that cannot be enforced in full. By default, if a call is required. */
+  strict?: boolean;
+}
+
+/** One version of a station's notice. With none published, it is empty. */
+export interface Notice {
+  readonly version: string;
+  /** Null on a phone that has no need of it. */
+  readonly text: string | null;
+  readonly tools: Tool[];
+  /** What to put in a request: the text, or else a mark that the cell replaces with it. */
+  readonly spelled: string;
+  /** A system message of that prompt, and then this notice. */
+  after(system: string): string;
+}
+
 export interface Cell {
   servers: readonly string[];
   cell: number;
@@ -93,6 +114,8 @@ export class Phone {
   ask(request: Ask, options?: { isNew?: boolean }): Reply;
   /** The operator's system prompts, by name. */
   prefixes(): Promise<Record<string, string>>;
+  /** The station's notice and tools. By default, only a phone that drafts is sent the text. */
+  notice(options?: { text?: boolean }): Promise<Notice>;
   move(to: Cell): void;
   close(): void;
 }

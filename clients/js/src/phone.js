@@ -21,8 +21,9 @@ export class Phone {
   /** The last request that got tokens. An app's retry may still call it new. */
   #shown = null;
   #timer = null;
-  /** The calls of `prefixes` that are waiting for a primary. */
+  /** The calls of `prefixes` and `notice` that are waiting for a primary. */
   #waiting = [];
+  #drafts;
 
   constructor({
     servers,
@@ -39,6 +40,7 @@ export class Phone {
     this.#hello = { type: "Hello", version: 1, credential, tokenizer, prefixes: 0, relays: true };
     this.#WebSocket = WebSocket;
     this.#drafting = new Drafting(drafter);
+    this.#drafts = drafter !== null;
     this.#quoter = new Quoter(decode);
     this.#enter(servers, cell);
   }
@@ -74,10 +76,12 @@ export class Phone {
 
   /** The operator's system prompts, by name. A request that contains one uploads only its name. */
   prefixes() {
-    return new Promise((resolve, reject) => {
-      this.#waiting.push({ resolve, reject });
-      this.#tick();
-    });
+    return this.#await(() => ({ ...this.#quoter.prefixes.texts }));
+  }
+
+  /** The station's notice and tools. Only a phone that drafts is sent the text, unless the app wants to show it. */
+  notice({ text = this.#drafts } = {}) {
+    return this.#await(() => this.#quoter.noticeboard.current(this.#links, Boolean(text)));
   }
 
   /** Goes to another station's cell. A running reply continues there. */
@@ -104,6 +108,13 @@ export class Phone {
     return this.#session?.running ? this.#session : null;
   }
 
+  #await(found) {
+    return new Promise((resolve, reject) => {
+      this.#waiting.push({ found, resolve, reject });
+      this.#tick();
+    });
+  }
+
   #enter(servers, cell) {
     this.#hello = { ...this.#hello, cell };
     this.#links = new Links({
@@ -125,6 +136,7 @@ export class Phone {
   }
 
   #receive(message, fromPrimary) {
+    if (message.type === "Posted") return this.#quoter.noticeboard.posted(message);
     if (message.type !== "Prefixes") return this.#running?.receive(message, fromPrimary);
     this.#quoter.prefixes = message;
     this.#hello.prefixes = message.version;
@@ -138,7 +150,11 @@ export class Phone {
   #tick() {
     this.#links.dropDead();
     const session = this.#running;
-    if (this.primary) for (const { resolve } of this.#waiting.splice(0)) resolve({ ...this.#quoter.prefixes.texts });
+    for (const call of this.primary ? this.#waiting.splice(0) : []) {
+      const answer = call.found();
+      if (answer) call.resolve(answer);
+      else this.#waiting.push(call);
+    }
     if (session || this.#waiting.length > 0) {
       this.#timer ??= setInterval(() => this.#tick(), TICK_MS);
       session?.tick();

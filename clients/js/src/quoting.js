@@ -1,4 +1,5 @@
 // Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies.
+import { Noticeboard } from "./noticeboard.js";
 
 const SESSIONS_KEPT = 8;
 const MOST_QUOTES = 8;
@@ -31,18 +32,20 @@ function longestRun(blocks, sessions) {
   return run && blocks.slice(0, run.count).join("").length >= LEAST_CHARS ? run : null;
 }
 
-/** The text, with the longest named prefix that it contains given by name. */
+/** The text, with the longest named text that it contains given by name, and then any others. */
 function named(text, names) {
   const found = Object.entries(names).filter(([, prefix]) => prefix.length >= LEAST_CHARS && text.includes(prefix));
   const [[name, prefix] = []] = found.sort((one, other) => other[1].length - one[1].length);
   if (!name) return [text].filter(Boolean);
   const at = text.indexOf(prefix);
-  return [text.slice(0, at), [NAMED, name], text.slice(at + prefix.length)].filter(Boolean);
+  const others = Object.fromEntries(found.slice(1, 2));
+  return [...named(text.slice(0, at), others), [NAMED, name], ...named(text.slice(at + prefix.length), others)];
 }
 
 /** Owns the phone's belief about what the cell has. A wrong belief costs a round trip, and changes no text. */
 export class Quoter {
   prefixes = { version: 0, texts: {} };
+  noticeboard = new Noticeboard();
 
   #decode;
   #earlier = [];
@@ -56,9 +59,9 @@ export class Quoter {
     this.#earlier = [{ id, blocks, tokens }, ...this.#earlier].slice(0, SESSIONS_KEPT);
   }
 
-  /** The message that asks. After one miss it quotes no session, and after two it names no prefix. */
+  /** The message that asks. After one miss it quotes no session or notice, and after two it names no prefix. */
   ask({ prefix, prompt, maxTokens, decoding, ...rest }, misses) {
-    const names = misses < 2 ? this.prefixes.texts : {};
+    const names = { ...(misses < 2 && this.prefixes.texts), ...(misses < 1 && this.noticeboard.names) };
     const passages = this.#passages([...prefix, prompt], names, prefix.length > 0 && !misses ? this.#earlier : []);
     const request = {
       ...rest,

@@ -21,6 +21,7 @@ const countOrNil = checked("a count or nil", (value) => value === null || isCoun
 const number = checked("a number", Number.isFinite);
 const bool = checked("a bool", (value) => typeof value === "boolean");
 const str = checked("a str", (value) => typeof value === "string");
+const strOrNil = checked("a str or nil", (value) => value === null || typeof value === "string");
 const bin = checked("a bin", (value) => value instanceof Uint8Array);
 const array = checked("an array", Array.isArray);
 // The encoder writes a Number of 2³² or more as a float, which servers refuse, and spends nine bytes on any BigInt.
@@ -84,6 +85,7 @@ const MESSAGES = [
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH],
   [9, "Find", { version: count, station: str, credential: str }],
+  [11, "Look", { text: bool }],
   [
     16,
     "Status",
@@ -91,6 +93,7 @@ const MESSAGES = [
     UPLINK,
     { relayed: bool },
     { doubt: count },
+    { notice: str },
   ],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
@@ -102,6 +105,7 @@ const MESSAGES = [
     "Found",
     { station: str, cell: count, servers: listOf(str), model: str, tokenizer: wide, context_tokens: count, files },
   ],
+  [27, "Posted", { version: str, text: strOrNil, tools: str }],
 ].map(([tag, type, ...kinds]) => ({ tag, type, ...record(...kinds) }));
 
 const encoder = new Encoder({ useBigInt64: true });

@@ -56,7 +56,7 @@ class Cell:
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
         self.elder_siblings = 0  # cells of the same home, earlier in the fleet file, that other workers have
         self._resources = resources
-        self._standing: tuple[peer.Record | None, bool] = (None, False)
+        self._standing: tuple[peer.Record | None, bool, str] = (None, False, "")
         self._status = self._current_status()
         self._status_bytes = encode_status(self._status)
         self._rates = Rates(settings)
@@ -90,7 +90,7 @@ class Cell:
                 self._relayed.missed(phones, service.primary.membership.record.standbys)
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
-        standing = (self.replica.record, self.serving)
+        standing = (self.replica.record, self.serving, self._notice)
         if standing != self._standing:
             self._standing, self._consider_at = standing, 0.0  # so that phones are bridged at once
             self.relay.follow(self.replica.record)
@@ -107,6 +107,10 @@ class Cell:
     @property
     def serving(self) -> bool:
         return self.service is not None and self.service.session_manager.open
+
+    @property
+    def _notice(self) -> str:
+        return self.service.session_manager.board.current.version if self.service and self.serving else ""
 
     def taking(self, missed: Member | None) -> bool:
         """It leads the cell or soon will: its primary is going silent, and any other standby is `missed`."""
@@ -183,9 +187,10 @@ class Cell:
             slowest_5_percent_tokens_s=slowest,
         )
 
-    def stored(self, session: Session) -> StoredSession:
-        whole = self.service is not None and self.service.primary.doubt.whole(session)
-        return StoredSession(session.id.hex(), session.tokens.tolist(), whole)
+    def stored(self, sessions: list[Session]) -> list[StoredSession]:
+        whole = self.service.primary.doubt.whole if self.service else lambda session: False
+        riders = (session for session in sessions if session.head.phone != peer.OPERATOR)
+        return [StoredSession(session.id.hex(), session.tokens.tolist(), whole(session)) for session in riders]
 
     # From the other servers.
 
@@ -357,7 +362,8 @@ class Cell:
         padding = self.settings.bytes_per_draft_token  # the upload of a padded draft is steered by its timing
         packed_ms = 0 if padding else PACKED_MS
         doubt = self.service.primary.doubt.name if self.service and self.serving else 0
-        return Status(record.epoch if record else 0, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt)
+        epoch = record.epoch if record else 0
+        return Status(epoch, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt, notice=self._notice)
 
     def _heartbeat(self, now: float, elapsed_s: float) -> None:
         """Visit every link twice a second, a few at each tick, and speak if it is quiet or its share has changed."""

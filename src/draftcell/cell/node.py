@@ -26,6 +26,7 @@ from draftcell.engine.loop import BatchLoop
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
+from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import surviving
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
@@ -217,7 +218,12 @@ class Node:
         if cell is None or not cell.serving:
             return None
         table = cell.context.copy.table
-        return list(map(cell.stored, table.touched_in(table.stamps())))
+        return cell.stored(table.touched_in(table.stamps()))
+
+    def board(self, cell_id: int) -> Board | None:
+        """Of a cell that this server is serving."""
+        cell = self.cells.get(cell_id)
+        return cell.service.session_manager.board if cell and cell.service and cell.serving else None
 
     def _hold(self, settings: CellSettings) -> Cell:
         fleet = self.resources.fleet

@@ -33,6 +33,7 @@ COMMANDS = {
         "restart": "Restart the servers in safe groups.",
         "reload": "Make servers read their secrets, certificates and other files again.",
         "upgrade": "See a restart of the fleet on a new release through.",
+        "notice": "Publish a station's notice and tools, or show them.",
         "recover": "Rebuild a lost cell record.",
         "erase": "Erase one rider's sessions from every copy.",
         "switch-model": "Change the fleet's model, ending its saved sessions.",

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from draftcell.engine.prefill.budget import NEW_PART
 from draftcell.errors import UserError
 from draftcell.lab.plan.costs import measure_costs
-from draftcell.lab.plan.riders import KINDS, Kind, most_riders
+from draftcell.lab.plan.riders import KINDS, Kind, Target, most_riders, with_prompts
 from draftcell.lab.plan.texts import Recorder, read_samples, record_samples
 from draftcell.lab.scenario.spec import Scenario, load_scenario
 from draftcell.models.load import load_drafter, load_tried_verifier
@@ -33,6 +33,9 @@ def plan(
     *,
     fleet: Path | None = None,
     rate: Annotated[float, Parameter(validator=validators.Number(gte=0.5, lte=1000))] = 5.0,
+    first_token_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=600))] = 2.0,
+    arrivals_s: Annotated[float | None, Parameter(validator=validators.Number(gte=0.05, lte=1000))] = None,
+    prompt_file: Path | None = None,
     crowd: str = "ranked",
     samples: Path | None = None,
     system_file: Path | None = None,
@@ -41,10 +44,11 @@ def plan(
 ) -> None:
     """Measure an engine on this machine, and say how many riders a station can serve with each kind of draft.
 
-    It simulates riders who ask without pause, and finds the most at which 95% get the rate, nobody is refused and
-    every promise holds. Run it on an idle server.
+    It simulates riders who ask without pause, and finds the most at which 95% get the rate, 99% of first tokens come in
+    time, nobody is refused and every promise holds. Run it on an idle server.
 
-    Example: `draftcell plan HuggingFaceTB/SmolLM2-360M-Instruct --rate 5`
+    Examples: `draftcell plan HuggingFaceTB/SmolLM2-360M-Instruct --rate 5`, or
+    `draftcell plan --fleet fleet.toml --arrivals-s 3 --system-file notices.txt --prompt-file question.txt`
 
     Parameters
     ----------
@@ -54,31 +58,42 @@ def plan(
         Take the settings under `[model]` from this fleet file.
     rate
         Tokens a second for each rider.
+    first_token_s
+        From a rider's ask to the first token.
+    arrivals_s
+        New riders a second, who each ask once. It then says how many of those the station can take.
+    prompt_file
+        A typical request's own text, which is prefilled for each rider. The default is the crowd's.
     crowd
         A scenario file, or a packaged one's name, for its phones, uplink and text.
     samples
         A file from `draftcell samples`. Riders ask some of its questions, and the rest are the server's corpus.
     system_file
-        The system prompt that the samples were made with.
+        The text that all requests share, as a named prefix or a notice, and that any samples were made with.
     drafter
         The phones' model, which guesses along the samples. Without one, phones do not draft them.
     processes
         How many simulations run at once. The default is one for each core.
     """
-    if samples is None and (drafter or system_file):
-        raise UserError("--drafter and --system-file need --samples; without them, the crowd's agreements are used")
+    if samples is None and drafter:
+        raise UserError("--drafter needs --samples; without them, the crowd's agreements are used")
     if samples is not None:
         read_samples(samples)  # so that a bad file is reported before a model is loaded
     settings = load_fleet(fleet).model if fleet else ModelSettings()
     settings, scenario = replace(settings, name=model or settings.name), load_scenario(crowd)
-    system = read_text(system_file).strip() if system_file else ""
+    system, prompt = (read_text(file).strip() if file else "" for file in (system_file, prompt_file))
+    if prompt_file and (samples or scenario.replies):
+        raise UserError("--prompt-file cannot go with samples or recorded replies, which have their own questions")
 
     if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
         print(f"draftcell: this machine has a load of {load:.0f}, so the engine may seem slow", file=sys.stderr)
 
     async def measure(folder: Path) -> tuple[Scenario, int]:
         verifier = await load_tried_verifier(settings, RealClock())
-        measured = replace(scenario, verifier=await measure_costs(verifier))
+        shared, own = (verifier.text.count(text) if text else 0 for text in (system, prompt))
+        if shared + own >= verifier.context_tokens:
+            raise UserError(f"the prompt has {shared + own} tokens, and the model takes {verifier.context_tokens}")
+        measured = replace(with_prompts(scenario, shared, own), verifier=await measure_costs(verifier))
         print("[verifier]", msgspec.toml.encode(measured.verifier).decode(), sep="\n", flush=True)
         if samples is not None:
             if drafter and load_drafter(drafter, settings.threads).tokenizer != verifier.tokenizer:
@@ -92,16 +107,27 @@ def plan(
         measured, most = asyncio.run(measure(Path(folder)))
         drafts = samples is None or drafter is not None
         kinds = [kind for kind in KINDS if (measured.corpus or not kind.corpus) and (drafts or kind.ranked is None)]
-        _print_riders(measured, kinds, rate, most, min(processes or len(os.sched_getaffinity(0)), len(kinds)))
+        most = most if arrivals_s is None else max(round(arrivals_s * measured.duration_s), 1)
+        target = Target(rate, first_token_s, arrivals_s)
+        _print_riders(measured, kinds, target, most, min(processes or len(os.sched_getaffinity(0)), len(kinds)))
     if not measured.corpus:
         print("To see what the server's own guesses add, give --samples.")
 
 
-def _print_riders(scenario: Scenario, kinds: list[Kind], rate: float, most: int, processes: int) -> None:
-    print(f"{f'At {rate:g} tokens/s':26}{'riders':>8}{'tokens/s':>10}{'median':>8}{'slowest 5%':>12}", flush=True)
+def _print_riders(scenario: Scenario, kinds: list[Kind], target: Target, most: int, processes: int) -> None:
+    passing, title = target.arrivals_s is not None, f"At {target.rate:g} tokens/s"
+    counted = "asks/s" if passing else "riders"
+    print(f"{title:26}{counted:>8}{'tokens/s':>10}{'median':>8}{'slowest 5%':>12}{'first token':>13}", flush=True)
     with get_context("spawn").Pool(processes, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
-        answers = pool.imap(partial(most_riders, scenario, rate=rate, most=most), kinds)
+        answers = pool.imap(partial(most_riders, scenario, target=target, most=most), kinds)
         for kind, served in zip(kinds, answers, strict=True):
-            rates = f"{served.goodput_tokens_s:10.0f}{served.median_tokens_s:8.1f}"
-            full = "  (the most that it admits)" if served.riders == most else ""
-            print(f"{kind.name:26}{served.riders:8}{rates}{served.slowest_5_percent_tokens_s:12.1f}{full}", flush=True)
+            count = f"{served.riders / scenario.duration_s:8.2f}" if passing else f"{served.riders:8}"
+            rates = (
+                f"{served.goodput_tokens_s:10.0f}{served.median_tokens_s:8.1f}{served.slowest_5_percent_tokens_s:12.1f}"
+            )
+            note = (
+                "  (too few)" * (served.riders < most)
+                if passing
+                else "  (the most that it admits)" * (served.riders == most)
+            )
+            print(f"{kind.name:26}{count}{rates}{served.first_token_s:11.2f} s{note}", flush=True)

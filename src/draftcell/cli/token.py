@@ -9,7 +9,13 @@ from draftcell.net.credentials import DAY_S, MOST_DAYS, USUAL_DAYS, Credentials
 from draftcell.protocol.limits import MAX_NAME_CHARS
 
 
-def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Path, days: float = USUAL_DAYS) -> None:
+def token(
+    kind: Literal["phone", "staff", "admin", "metrics", "notices"],
+    /,
+    *names: str,
+    fleet: Path,
+    days: float = USUAL_DAYS,
+) -> None:
     """Print a signed token for each name, one a line.
 
     Examples: `draftcell token phone rider-17 rider-18 --fleet fleet.toml`, or
@@ -18,8 +24,9 @@ def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Pat
     Parameters
     ----------
     kind
-        A phone token holds one seat. A metrics token reads status, metrics and the live page. An admin token also
-        drains, reloads, recovers and reads sessions.
+        A phone token holds one seat, and a staff token is one that goes first. A metrics token reads status, metrics
+        and the live page. A notices token only publishes and reads notices. An admin token does all that those two do,
+        and drains, reloads, recovers and reads sessions.
     names
         Whose token it is. Phone tokens with one name share a seat and its sessions.
     fleet
@@ -36,4 +43,4 @@ def token(kind: Literal["phone", "admin", "metrics"], /, *names: str, fleet: Pat
         raise UserError(f"--days: must be above 0 and at most {MOST_DAYS}")
     credentials = Credentials(secret_file)
     for name in names:
-        print(credentials.issue(kind, name, days * DAY_S))
+        print(credentials.issue("phone" if kind == "staff" else kind, name, days * DAY_S, kind == "staff"))

@@ -13,19 +13,22 @@ from draftcell.client.station import Station, find_station
 from draftcell.client.tls import phone_tls
 from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_drafter, load_text
+from draftcell.models.notices import Notice
 from draftcell.models.text import ChatMessage, Tool, ToolCall
 from draftcell.models.tools import CallReader, json_grammar, tool_grammar
-from draftcell.protocol.phone import Decoding, Finish, Request
+from draftcell.protocol.phone import Circle, Decoding, Finish, Request
 
 __all__ = [
     "CallReader",
     "ChatMessage",
+    "Circle",
     "Client",
     "ClientError",
     "ContradictionError",
     "Decoding",
     "DeniedError",
     "Finish",
+    "Notice",
     "RefusedError",
     "Reply",
     "Request",

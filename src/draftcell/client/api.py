@@ -19,6 +19,7 @@ from draftcell.client.station import find_station
 from draftcell.client.tls import system_tls
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.ngrams.drafter import NgramDrafter
+from draftcell.models.notices import Notice
 from draftcell.models.text import ReplyText, Text
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
@@ -77,6 +78,11 @@ class Reply(Listener):
     def accepted(self) -> int:
         """How many of the final tokens this phone had drafted and sent."""
         return self._session.draft.accepted
+
+    @property
+    def cached_tokens(self) -> int:
+        """Of the prompt, that were not prefilled for this reply. A cell says so only if the request has a circle."""
+        return self._session.cached
 
     @property
     def erasures(self) -> tuple[bytes, ...]:
@@ -265,6 +271,18 @@ class Client:
             await self._link()
         return dict(self._phone.quoter.prefixes.texts)
 
+    async def notice(self, *, text: bool | None = None) -> Notice:
+        """The station's notice and tools as they are now. It costs a round trip only if they have changed.
+
+        A phone with no drafter is not sent the text, unless the app asks for `text` in order to show it.
+        """
+        async with self._patiently():
+            while (notice := self._phone.notice(text)) is None:
+                await asyncio.sleep(LOOK_EVERY_S)
+                self._check_open()
+                await self._link()
+        return notice
+
     @property
     def holds_text(self) -> bool:
         return self._phone.holds_text
@@ -329,13 +347,13 @@ class Client:
             if phone.session is None:
                 phone.links.need(False)
 
-    def split(self, text: str) -> tuple[tuple[str, ...], str]:
+    def split(self, text: str, secret: bytes = b"") -> tuple[tuple[str, ...], str]:
         """A prefix and a prompt for a text that may carry on one of this phone's, or begin with a named prefix."""
-        return self._phone.quoter.split(text)
+        return self._phone.quoter.split(text, secret)
 
-    def known_chars(self, text: str) -> int:
+    def known_chars(self, text: str, secret: bytes = b"") -> int:
         """How much of the text's start this phone need not upload."""
-        return len(text) - len(self.split(text)[1])
+        return len(text) - len(self.split(text, secret)[1])
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """The rider is now at another station. A reply under way continues there."""

@@ -21,7 +21,20 @@ from draftcell.client.addresses import is_encrypted, no_weaker
 from draftcell.client.lookout import QUIET_S, Lookout
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
-from draftcell.protocol.phone import DENIED, Ack, Admit, Alive, Error, Kept, Prefixes, Refuse, Status, encode, to_client
+from draftcell.protocol.phone import (
+    DENIED,
+    Ack,
+    Admit,
+    Alive,
+    Error,
+    Kept,
+    Posted,
+    Prefixes,
+    Refuse,
+    Status,
+    encode,
+    to_client,
+)
 
 TICK_S = 0.5
 BLINK_S = 0.25  # a primary that stops serving for less than this is not worth a new handshake
@@ -62,7 +75,7 @@ class Owner(Protocol):
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None: ...
 
-    def offered(self, prefixes: Prefixes) -> None: ...
+    def offered(self, texts: Prefixes | Posted) -> None: ...
 
     def greet(self, line: "Line", give_up: Callable[[str], object]) -> None:
         """Send the hello for a new link, now or once there is a token. If none can be had, give the link up."""
@@ -223,7 +236,7 @@ class Links:
             line.link.close()
             self.closed(line, "it sent a message that is not in the protocol")
             return
-        if isinstance(message, Prefixes):
+        if isinstance(message, Prefixes | Posted):
             self._owner.offered(message)
         elif isinstance(message, Kept):
             self._owner.told(message)

@@ -13,9 +13,23 @@ from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, check_request
 from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
+from draftcell.models.notices import Notice
 from draftcell.models.text import Text
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import VERSION, Ack, Admit, Error, Hello, Kept, Leave, Prefixes, Refuse, Request, encode
+from draftcell.protocol.phone import (
+    VERSION,
+    Ack,
+    Admit,
+    Error,
+    Hello,
+    Kept,
+    Leave,
+    Posted,
+    Prefixes,
+    Refuse,
+    Request,
+    encode,
+)
 
 TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
 BY_DATE = "the token has expired", "the token's exp", "the token's iat"  # and when it rests on the server's clock
@@ -187,8 +201,18 @@ class Phone:
             line.greeted = True
             line.link.send(hello)
 
-    def offered(self, prefixes: Prefixes) -> None:
-        self.quoter.prefixes = prefixes
+    def offered(self, texts: Prefixes | Posted) -> None:
+        if isinstance(texts, Posted):
+            self.quoter.noticeboard.posted(texts)
+        else:
+            self.quoter.prefixes = texts
+
+    def notice(self, text: bool | None = None) -> Notice | None:
+        """The cell's notice, or None while it is being fetched. By default, only a phone that drafts gets its text."""
+        if self.links.primary is None and self.session is None:
+            self.links.need(True)
+        with_text = not isinstance(self._drafter, NoDrafter) if text is None else text
+        return self.quoter.noticeboard.current(self.links, with_text, self._clock.time())
 
     def switched(self) -> None:
         self.denial = None

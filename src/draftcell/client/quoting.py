@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from draftcell.client.noticeboard import Noticeboard
 from draftcell.models.chats import common_length
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_QUOTES
@@ -22,6 +23,7 @@ class Earlier(NamedTuple):
     tokens: Sequence[int]
     erasures: tuple[bytes, ...]
     at: float
+    secret: bytes  # of its circle, outside which it is never used
 
 
 class Quoter:
@@ -29,6 +31,7 @@ class Quoter:
 
     def __init__(self, text: Text | None) -> None:
         self.prefixes = Prefixes(0, {})
+        self.noticeboard = Noticeboard()
         self.earlier: list[Earlier] = []  # the latest first
         self._text = text
 
@@ -36,27 +39,32 @@ class Quoter:
         self, session: bytes, request: Request, tokens: Sequence[int], erasures: tuple[bytes, ...] = (), at: float = 0.0
     ) -> None:
         """A turn takes the place of those that it continues, so that one conversation pushes out no other."""
-        others = [each for each in self.earlier if each.blocks != request.prefix[: len(each.blocks)]]
-        self.earlier = [Earlier(session, request.blocks, tokens, erasures, at), *others][:SESSIONS_KEPT]
+        secret, prefix = request.secret, request.prefix
+        others = [each for each in self.earlier if each.secret != secret or each.blocks != prefix[: len(each.blocks)]]
+        self.earlier = [Earlier(session, request.blocks, tokens, erasures, at, secret), *others][:SESSIONS_KEPT]
 
-    def split(self, text: str) -> tuple[tuple[str, ...], str]:
+    def split(self, text: str, secret: bytes = b"") -> tuple[tuple[str, ...], str]:
         """A prefix and a prompt for a text that may carry on an earlier one, or begin with a named prefix."""
-        starts = [earlier.blocks for earlier in self.earlier] + [(named,) for named in self.prefixes.texts.values()]
+        starts = [each.blocks for each in self._within(secret)] + [(named,) for named in self.prefixes.texts.values()]
         sized = [(_size_at_start(blocks, text), blocks) for blocks in starts if len(blocks) <= MAX_BLOCKS]
         size, blocks = max((pair for pair in sized if LEAST_CHARS <= pair[0] < len(text)), default=(0, ()))
         return blocks, text[size:]
 
     def ask(self, ticket: int, request: Request, misses: int) -> Ask:
-        """After one miss it quotes no session, and after two it names no prefix."""
-        names = self.prefixes.texts if misses < 2 else {}
+        """After one miss it quotes no session or notice, and after two it names no prefix."""
+        names = (self.prefixes.texts if misses < 2 else {}) | ({} if misses else self.noticeboard.names)
         if not request.prefix and not names:
             return Ask(ticket, request)
-        passages = list(self._passages(request.blocks, names, self.earlier if request.prefix and not misses else []))
+        earlier = self._within(request.secret) if request.prefix and not misses else []
+        passages = list(self._passages(request.blocks, names, earlier))
         prompt = last if isinstance(last := passages[-1], str) else None
         if prompt is not None:
             passages.pop()
         rest = replace(request, prompt=prompt or "", prefix=())
         return Compose(ticket, rest, self.prefixes.version, passages) if passages else Ask(ticket, rest)
+
+    def _within(self, secret: bytes) -> list[Earlier]:
+        return [each for each in self.earlier if each.secret == secret]
 
     def _reply(self, earlier: Earlier) -> str:
         """A quote only saves bytes, so a reply that the tokenizer fails on is left unquoted, and not decoded again."""
@@ -126,9 +134,9 @@ def _longest_run(blocks: tuple[str, ...], sessions: list[Earlier]) -> Blocks | N
 
 
 def _named(text: str, names: dict[str, str]) -> list[Passage]:
-    """The text, with the longest named prefix that it contains given by name."""
-    name = max((name for name, named in names.items() if named in text), key=lambda n: len(names[n]), default=None)
-    if name is None or len(names[name]) < LEAST_CHARS:
+    """The text, with the two longest named texts that it contains given by name."""
+    found = sorted((name for name, named in names.items() if named in text), key=lambda name: -len(names[name]))
+    if not found or len(names[found[0]]) < LEAST_CHARS:
         return [text]
-    before, _, after = text.partition(names[name])
-    return [passage for passage in (before, Named(name), after) if passage != ""]
+    (before, _, after), other = text.partition(names[found[0]]), {name: names[name] for name in found[1:2]}
+    return [passage for passage in (*_named(before, other), Named(found[0]), *_named(after, other)) if passage != ""]

@@ -95,6 +95,7 @@ class Session:
         self.request = request
         self.id: bytes | None = None  # known once admitted
         self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
+        self.cached = 0  # tokens of the prompt, if the request has a circle
         self.tokens: list[int] = []  # final
         self.finish = Finish.NOT_YET
         self.over = False
@@ -222,7 +223,8 @@ class Session:
             self.draft.unsend()
         if self.id is None:
             self.id = admit.session
-            self.erasures = admit.erasures if isinstance(admit, NamingAdmit) else ()
+            if isinstance(admit, NamingAdmit):
+                self.erasures, self.cached = admit.erasures, admit.cached
             self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, self._clock.time())
             self._listener.admitted()
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from draftcell.engine.probe import PROBE
 from draftcell.models.base import Job, Verified, Verifier
+from draftcell.sessions.texts import digest
 
 
 def batch_event(
@@ -17,8 +18,11 @@ def batch_event(
         return None
 
     def name(job: Job) -> str:
-        if not job.check and job.request.prefix and verifier.parts(b"", job.request)[0].key == job.session:
-            return next((name for name, text in prefixes.items() if text == job.request.prefix[0]), job.session.hex())
+        """A shared part that is not a named prefix, such as a notice, goes by the digest of its text."""
+        parts = verifier.parts(b"", job.request) if job.request.prefix and not job.check else ()
+        for part, block in zip(parts, job.request.prefix, strict=False):
+            if part.key == job.session:
+                return next((name for name, text in prefixes.items() if text == block), digest(block))
         return job.session.hex()
 
     rows = [

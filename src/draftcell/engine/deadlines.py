@@ -49,13 +49,18 @@ class Deadlines:
         self._controller = controller
         self._binding = binding  # says when even a baseline must keep them
         self._excused_s: dict[int, float] = {}
+        self._eager: set[int] = set()  # staff, who want their first turn at once too
 
-    def started(self, seat: int, excused_s: float) -> None:
+    def started(self, seat: int, excused_s: float, eager: bool = False) -> None:
         self.served([seat])
+        if eager:
+            self._eager.add(seat)
         if excused_s:
             self._excused_s[seat] = excused_s
 
     def served(self, seats: list[int]) -> None:
+        if self._eager:
+            self._eager.difference_update(seats)
         for seat in seats if self._excused_s else ():
             self._excused_s.pop(seat, None)
 
@@ -77,7 +82,11 @@ class Deadlines:
             excused_s = self._excuses_s()[seats]
             allowed_s = allowed_s + excused_s
             allowed_s[0] = np.where(excused_s >= PROMISED_WAIT_S, 0.0, pace_s)
-        return seats, allowed_s - waits_s[seats]
+        left_s = allowed_s - waits_s[seats]
+        if self._eager:
+            eager = np.isin(seats, list(self._eager))
+            left_s[0, eager] = -waits_s[seats][eager]
+        return seats, left_s
 
     def _excuses_s(self) -> Floats:
         excuses_s = np.zeros(MAX_SEATS)

@@ -13,7 +13,7 @@ from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.account import Accounts
-from draftcell.engine.seating.seat import READY, Seat
+from draftcell.engine.seating.seat import READY, STAFF_AHEAD_S, Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
@@ -73,11 +73,12 @@ class CellScheduler:
             self.placement.swapped.discard(seat.number)
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
-            self.deadlines.started(seat.number, excused_s)
+            self.deadlines.started(seat.number, excused_s, seat.staff and not session.tokens)
             self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
         admit, named = (seat.ticket, session.id), tuple(unpack(session.named, ID_BYTES))
-        self.outbox.post(connection, NamingAdmit(*admit, named) if named else Admit(*admit))
+        more = named or session.head.request.circle
+        self.outbox.post(connection, NamingAdmit(*admit, named, seat.cached) if more else Admit(*admit))
         self._acks.write(seat, order, now, stamp(now))
 
     def stop(self, seat: Seat, now: float) -> None:
@@ -87,15 +88,17 @@ class CellScheduler:
     def expect(self, seat: Seat, session: Session, now: float, new: bool) -> None:
         """The seat is about to hold this session, so its text should be cached."""
         placement = self.placement
+        seat.cached *= seat.session is session
         if new and not session.finish:
             placement.begin(session.id)
         if session.finish or not placement.prefill.needed:
             if seat.session is not session or session.finish:
                 self.forget(seat, now)
         elif not placement.holds(seat.number, session):
-            text = placement.add(seat.number, session, new, now)
+            text = placement.add(seat.number, session, new, now, STAFF_AHEAD_S * seat.staff)
             if new:
-                self.meter.prompted(text.prompt_tokens, text.missing())
+                seat.cached = text.prompt_tokens - text.own_missing() - sum(text.unasked())
+                self.meter.prompted(text.prompt_tokens, text.prompt_tokens - seat.cached)
         elif not new and (seat.session is None or session.tokens) and placement.unadmitted[seat.number]:
             placement.place(seat.number, new, now)  # the last primary had admitted it, or another cell has since
 

@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from draftcell.errors import UserError
-from draftcell.net.credentials import Credentials
+from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.resolver import Resolver
 from draftcell.net.tls import client_context
 from draftcell.protocol.admin import ServerStatus, StoredSession
@@ -51,15 +51,17 @@ class AdminClient:
     """Use as `async with AdminClient(fleet) as admin`.
 
     With `expired`, certificates' dates are not checked. An old key may have been given away, so such a server is
-    shown a token that allows only a reload. A server that only reads gives its own credentials as `reader`.
+    shown a token that allows only a reload. A server gives its own credentials as `reader`, for that audience.
     """
 
-    def __init__(self, fleet: Fleet, expired: bool = False, reader: Credentials | None = None) -> None:
+    def __init__(
+        self, fleet: Fleet, expired: bool = False, reader: Credentials | None = None, audience: Audience = "metrics"
+    ) -> None:
         self._fleet = fleet
         self._turns = asyncio.Semaphore(AT_ONCE)
         name = f"operator-{secrets.token_hex(6)}"  # any fixed name could be revoked, and then nothing could undo that
         credentials = reader or Credentials(fleet.secret_file)
-        headers = credentials.headers("metrics" if reader else "reload" if expired else "admin", name)
+        headers = credentials.headers(audience if reader else "reload" if expired else "admin", name)
         if (tls := client_context(fleet.tls)) and expired:
             tls.verify_flags |= NO_CHECK_TIME
         connector = aiohttp.TCPConnector(ssl=tls or True, limit=0, resolver=Resolver())

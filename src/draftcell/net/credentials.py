@@ -22,7 +22,7 @@ from draftcell.protocol.limits import MAX_NAME_CHARS
 from draftcell.settings import RiderSettings
 from draftcell.textfile import read_text
 
-Audience = Literal["phone", "peer", "admin", "metrics", "reload"]
+Audience = Literal["phone", "peer", "admin", "metrics", "notices", "reload"]
 LEAST_SECRET_BYTES = 32
 DAY_S = 86_400
 USUAL_DAYS = 30
@@ -51,10 +51,12 @@ class Credentials:
         """A key from each secret, for what is kept in the record store."""
         return [hmac.digest(digest, b"record store", "sha256") for digest in self._secrets or [b""]]
 
-    def issue(self, audience: Audience, subject: str, valid_s: float = USUAL_DAYS * DAY_S) -> str:
+    def issue(self, audience: Audience, subject: str, valid_s: float = USUAL_DAYS * DAY_S, staff: bool = False) -> str:
         if not self._secrets:
             return subject
-        claims = {"aud": audience, "sub": subject, "exp": int(time.time() + valid_s)}
+        claims = {"aud": audience, "sub": subject, "exp": int(time.time() + valid_s)} | (
+            {"staff": True} if staff else {}
+        )
         return jwt.encode(claims, next(iter(self._secrets.values())), "HS256", headers={"typ": None})
 
     def grant(self, audience: Audience, credential: str) -> Grant:
@@ -132,7 +134,7 @@ def is_loopback(host: str) -> bool:
 def _grant(claims: dict[str, Any], signer: bytes) -> Grant:
     if int(claims["exp"]) > time.time() + (MOST_DAYS + 1) * DAY_S:
         raise _too_early(f"the token's exp is over {MOST_DAYS} days away: it must be in seconds since 1970")
-    return Grant(claims["sub"], int(claims["exp"]), signer)
+    return Grant(claims["sub"], int(claims["exp"]), signer, claims.get("staff") is True)
 
 
 def _claims(

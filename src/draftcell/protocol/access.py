@@ -9,6 +9,7 @@ class Grant(NamedTuple):
     name: str
     expires: float  # seconds since 1970
     signer: bytes = b""  # a digest of the secret that signed it
+    staff: bool = False
 
 
 class Tokens(Protocol):

@@ -10,6 +10,7 @@ MAX_BLOCKS = 255  # of a prefix
 MAX_QUOTES = 8  # of earlier sessions, in one request
 MAX_PASSAGES = 2048
 MAX_NAMED_BYTES = 262_144  # of all the named prefixes, which every phone is sent
+MAX_NOTICE_BYTES = 32_768  # with its tools
 MAX_GRAMMAR_BYTES = 32_768
 MAX_REPLY_TOKENS = 8192
 MAX_DRAFT_TOKENS = 64

@@ -13,6 +13,7 @@ from draftcell.protocol.ranges import Amount, Dated, Hash, Line, Second, Seconds
 
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
+OPERATOR = ""  # which no phone can be named. Its sessions are a cell's notices (`engine.seating.board`).
 
 Lines = dict[Line, tuple[Second, Second]]  # each line's clock and mark (`sessions.lines`)
 Progress = tuple[Count, Serial]  # an epoch, and a write of its primary

@@ -13,6 +13,7 @@ from draftcell.protocol import limits
 VERSION = 1
 SESSION_ID_BYTES = 12
 USUAL_REQUEST_FIELDS = 5
+NOTICE_MARK = "\ufdd2"  # in a request, this and a notice's version stand for its text
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
 
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
@@ -47,6 +48,13 @@ class Layout(Struct, array_like=True, frozen=True, gc=False):
     public: int
 
 
+class Circle(Struct, array_like=True, frozen=True, gc=False):
+    """Phones that share a secret, such as one gateway's. No text is cached for two circles, but the operator's."""
+
+    secret: Annotated[bytes, Meta(min_length=16, max_length=32)]
+    chars: Count = 0  # at the start of the text, that they may share
+
+
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
     """All that a reply depends on, besides the model."""
 
@@ -57,10 +65,11 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     stop: Annotated[tuple[StopString, ...], Meta(max_length=limits.MAX_STOPS)] = ()
     prefix: tuple[str, ...] = ()  # blocks of text before the prompt, which other requests may begin with too
     decoding: Decoding | None = None
-    # The server sets the rest. A verifier shares the first `public` blocks among all phones, and the others with none.
+    # The server sets these three. A verifier shares the first `public` blocks among all phones.
     owner: str = ""
     public: int = 0
     layout: Layout | None = None
+    circle: Circle | None = None
 
     @property
     def text(self) -> str:
@@ -70,6 +79,15 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     @property
     def blocks(self) -> tuple[str, ...]:
         return (*self.prefix, self.prompt)
+
+    @property
+    def secret(self) -> bytes:
+        return self.circle.secret if self.circle else b""
+
+    @property
+    def common(self) -> int:
+        """Once it is laid out, the blocks that other phones may share: the public ones, and perhaps its circle's."""
+        return self.public + bool(self.circle and self.circle.chars)
 
     def laid_out(self) -> "Request":
         """The same text, in the blocks that the server chose."""
@@ -83,7 +101,12 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
 
     def salt(self, block: int) -> bytes:
         """What a cache must mix into that block's key."""
-        return b"" if block < self.public else self.owner.encode()
+        if block < self.public:
+            return b""
+        if self.circle is None:
+            return self.owner.encode()
+        # No name begins with that byte, which UTF-8 lacks.
+        return b"\xff" + encode((self.circle.secret, "" if block < self.common else self.owner))
 
 
 class Order(Struct, array_like=True, frozen=True, gc=False):
@@ -218,6 +241,12 @@ class Enquire(Message, tag=10):
     serial: Count
 
 
+class Look(Message, tag=11):
+    """Ask the primary for the notice that its status names."""
+
+    text: bool  # or else only its tools
+
+
 class Status(Message, tag=16):
     """Sent in answer to hello, on every change, and as the heartbeat of a quiet link."""
 
@@ -230,6 +259,7 @@ class Status(Message, tag=16):
     packed_ms: int = 0  # for this long after a timed draft, drafts may be packed
     relayed: bool = False  # the primary says this, through the standby at the other end of the link
     doubt: int = 0  # names this term, while it serves only sessions that their phones vouch for
+    notice: str = ""  # the version of the cell's, if it has one
 
 
 class Admit(Message, tag=17):
@@ -238,9 +268,10 @@ class Admit(Message, tag=17):
 
 
 class NamingAdmit(Admit, tag=17):
-    """Sent only to a phone that has ever been erased."""
+    """Sent only to a phone that has ever been erased, or for a request that has a circle."""
 
     erasures: tuple[bytes, ...] = ()  # the ids of those that were known when the session was made, and so spare it
+    cached: int = 0  # tokens of the prompt that were not prefilled for this request
 
 
 class Ack(Message, tag=18):
@@ -279,6 +310,12 @@ class Prefixes(Message, tag=24):
     texts: dict[str, str]
 
 
+class Posted(Message, tag=27):
+    version: str
+    text: str | None
+    tools: str  # a JSON array
+
+
 class File(Struct, array_like=True, frozen=True):
     sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
     size: Count
@@ -307,8 +344,8 @@ class Kept(Message, tag=26):
 
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
 
-FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire
-ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error | Kept
+FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire | Look
+ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error | Kept | Posted
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
@@ -317,7 +354,7 @@ encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
 to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
 to_client: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(
-    Status | Prefixes | NamingAdmit | TreeAck | Refuse | Error | Kept
+    Status | Prefixes | NamingAdmit | TreeAck | Refuse | Error | Kept | Posted
 )
 
 
@@ -335,8 +372,10 @@ def encode_status(status: Status) -> bytes:
 
 
 def _fields(message: Vouching | Status) -> tuple[object, ...]:
-    """With the tag, and without the last field unless there is a doubt."""
+    """With the tag, and without the last fields unless there is a doubt or a notice."""
     fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
+    if isinstance(message, Status) and not message.notice:
+        fields = fields[:-1]
     return fields if fields[-1] else fields[:-1]
 
 
@@ -353,7 +392,8 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
     switched = (generation,) if generation else ()
     decoding = () if request.decoding is None else (request.decoding,)
-    return hashlib.sha256(encode(fields + request.prefix + switched + decoding)).digest()[:SESSION_ID_BYTES]
+    circle = () if request.circle is None else (request.circle.secret,)
+    return hashlib.sha256(encode(fields + request.prefix + switched + decoding + circle)).digest()[:SESSION_ID_BYTES]
 
 
 def stamp(now: float) -> int:

@@ -22,7 +22,7 @@ from draftcell.net.gate import Gate
 from draftcell.net.security import Security
 from draftcell.protocol.admin import Erasure
 from draftcell.protocol.limits import HELLO_WITHIN_S
-from draftcell.server import purges
+from draftcell.server import notices, purges
 from draftcell.server.admin_access import READERS, Access
 from draftcell.server.keeper import Obey, Order
 from draftcell.server.metrics.export import Exporter
@@ -121,7 +121,7 @@ class Admin:
         await response.prepare(request)
         for sessions in cell.context.copy.table.walk():
             for first in range(0, max(len(sessions), 1), SESSIONS_A_STEP):
-                step = list(map(cell.stored, sessions[first : first + SESSIONS_A_STEP]))
+                step = cell.stored(sessions[first : first + SESSIONS_A_STEP])
                 await response.write(_encoder.encode_lines(step))
                 await asyncio.sleep(0)
         return response
@@ -154,6 +154,7 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
 def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) -> web.Application:
     access = Access(credentials, node)
     admin, app = Admin(node, access, Survey(node, credentials), obey, front_pid), web.Application()
+    posting = access.guard(partial(notices.notice, node, credentials), "notices", "admin")
     app.cleanup_ctx.append(admin.recording)
     app.on_response_prepare.append(access.add_headers)
     app.add_routes(
@@ -167,6 +168,7 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
             web.get("/fleet", access.guard(admin.fleet, *READERS)),
             web.options("/fleet", _preflight),
             web.get(f"{CELL}/sessions", access.guard(admin.sessions, "admin"), allow_head=False),
+            *(web.route(method, f"{CELL}/notice", posting) for method in ("GET", "PUT", "DELETE")),
             web.post(f"{CELL}/recover", admin.command(partial(_recover, node))),
             web.post("/drain", admin.command(lambda _: node.drain())),
             web.delete("/drain", admin.command(lambda _: node.undrain())),

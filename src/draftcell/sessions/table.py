@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 
 from draftcell.ports import ArchiveReader
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Head, Lines, Piece, Version, Waits
+from draftcell.protocol.peer import OPERATOR, Head, Lines, Piece, Version, Waits
 from draftcell.protocol.phone import Finish
 from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
@@ -229,13 +229,14 @@ class Table:
         return [session for session in self._with_memory(pieces) if session.touched in wanted]
 
     def recent(self, within_s: int = lines.CLOSED) -> list[Session]:
-        """Of the sessions that are no older than that: all in memory, and each phone's last one in each line."""
+        """Of riders' sessions no older than that: all in memory, and each phone's last one in each line."""
         pieces = []
         if reader := self.archive.reader:
             stamps = sorted((stamp for stamp in self.archive.totals if self.age_s(stamp) <= within_s), reverse=True)
             firsts = {lines.line_of(stamp): stamp for stamp in stamps}
             pieces = [piece for since in firsts.values() for piece in reader.latest(since, MAX_SEATS)]
-        return [session for session in self._with_memory(pieces) if self.age_s(session.touched) <= within_s]
+        riders = (session for session in self._with_memory(pieces) if session.head.phone != OPERATOR)
+        return [session for session in riders if self.age_s(session.touched) <= within_s]
 
     def walk(self) -> Iterator[list[Session]]:
         """Every session, in steps. The table may change between them, and a session may then come twice."""

@@ -71,6 +71,10 @@ class Client {
     return this.#phone.prefixes();
   }
 
+  notice(options) {
+    return this.#phone.notice(options);
+  }
+
   chat(chat) {
     const { request, ...how } = requestOf(chat, this.#text, this.#blocks);
     return new ChatReply(this.#phone.ask(request), this.#text, how, chat.signal);

@@ -1,6 +1,7 @@
-import type { Credential, Drafter, Finish, Phone, Progress, Sampling, WebSocketClass } from "../index.js";
+import type { Credential, Drafter, Finish, Phone, Progress, Sampling, Tool, WebSocketClass } from "../index.js";
 
 export { PhoneError } from "../index.js";
+export type { Notice, Tool } from "../index.js";
 
 export interface ToolCall {
   name: string;
@@ -19,15 +20,6 @@ export interface Message {
 export interface AssistantMessage extends Message {
   role: "assistant";
   calls: ToolCall[];
-}
-
-export interface Tool {
-  name: string;
-  description?: string;
-  /** A JSON schema for its arguments. */
-  parameters?: object;
-  /** Refuse a schema that cannot be enforced in full. By default, if a call is required. */
-  strict?: boolean;
 }
 
 export interface Chat extends Sampling {
@@ -58,7 +50,7 @@ export interface ChatReply extends Progress, AsyncIterable<string> {
   whole(): Promise<AssistantMessage>;
 }
 
-export interface Client extends Pick<Phone, "primary" | "trouble" | "prefixes" | "close"> {
+export interface Client extends Pick<Phone, "primary" | "trouble" | "prefixes" | "notice" | "close"> {
   readonly station: string;
   readonly model: string;
   chat(chat: Chat): ChatReply;

@@ -64,16 +64,18 @@ class Cache:
         entry, request = self._entries.get(session), request.laid_out()
         if entry is None:
             *shared, own = self._verifier.parts(session, request)
-            for part in shared:
+            for place, part in enumerate(shared):
                 entry = self._entries.get(part.key) or self._add(part.key, part.tokens, entry)
+                entry.common = place < request.common
             entry = self._add(session, own.tokens, entry)
         # Two copies of a request can differ in which blocks are shared, and the entry hangs from the first one's.
         request = entry.request = entry.request or request
         parts = [entry]
         while parts[0].parent is not None:
             parts.insert(0, parts[0].parent)
-        for each in parts if owner else ():
-            each.owner = owner if each.owner in (b"", owner) else None
+        entry.owner = owner or entry.owner
+        for each in parts[request.public :] if owner else ():
+            each.senders.add(owner)
         prompt_tokens, reply = sum(part.tokens for part in parts), array(TOKEN_TYPE) if tokens is None else tokens
         longest = min(request.max_tokens, self._verifier.context_tokens - prompt_tokens)
         text = CachedText(entry, parts[:-1], request, reply, prompt_tokens, longest)
@@ -91,9 +93,12 @@ class Cache:
                 self._remove(text.entry)
 
     def prefixes(self) -> list[bytes]:
-        """The shared parts that begin a text and are held whole, the most used first. They outlast their sessions."""
-        firsts = [e for e in self._entries.values() if e.parent is None and not e.request and e.held >= e.tokens]
-        return [entry.key for entry in sorted(firsts, key=lambda entry: -entry.children)[:MOST_PREFIXES]]
+        """The whole parts that begin a text or that several use, the most used first. They outlast their sessions."""
+        parts = [
+            e for e in self._entries.values() if not e.request and e.held >= e.tokens and (e.common or not e.parent)
+        ]
+        parts.sort(key=lambda entry: (not entry.common, -entry.children))
+        return [entry.key for entry in parts[:MOST_PREFIXES]]
 
     def sweep(self, now: float) -> None:
         """Forget the entries that nothing uses."""
@@ -112,7 +117,7 @@ class Cache:
     def erase(self, owners: Container[bytes]) -> None:
         """Forget what it was keeping for those phones' next requests."""
         for entry in reversed(list(self._entries.values())):
-            if entry.owner in owners and not (entry.children or entry.texts):
+            if not (entry.children or entry.texts) and any(sender in owners for sender in entry.senders):
                 self._remove(entry)
 
     def check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:

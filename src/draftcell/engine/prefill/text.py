@@ -37,7 +37,9 @@ class Entry:
     used_at: float = 0.0
     request: Request | None = None  # a session's, as it was when the entry was made
     awaited: bool = False  # its phone fell silent, so it outlasts its texts until its room is needed
-    owner: bytes | None = b""  # the hash of the phone whose text it is, if known; None if several have used it
+    common: bool = False  # a part that other phones may share
+    owner: bytes = b""  # of a session's entry: the hash of its phone, if known
+    senders: set[bytes] = field(default_factory=set)  # the same of all who have sent it, unless it is the operator's
 
 
 @dataclass(slots=True, eq=False)
@@ -67,6 +69,13 @@ class CachedText:
         if parent is None or parent.held >= parent.tokens:
             return 0
         return sum(part.tokens - part.held for part in self.shared)
+
+    def unasked(self) -> list[int]:
+        """What each shared part lacks, unless another text is already having it prefilled."""
+        joined = max(
+            (place + 1 for place, part in enumerate(self.shared) if part.common and part.children > 1), default=0
+        )
+        return [(part.tokens - part.held) * (place >= joined) for place, part in enumerate(self.shared)]
 
     def missing(self) -> int:
         return self.own_missing() + self.shared_missing()

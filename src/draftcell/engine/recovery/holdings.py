@@ -40,10 +40,8 @@ class Holdings:
         users = Counter[Entry]()
         for parent, count in families.items():
             users.update(dict.fromkeys(shared[parent], count))
-        self._common = {part for part, count in users.items() if count > 1}
-        common = Counter[bytes]()  # by the key of the first part; whoever has that is taken to have the rest
-        for part, first in {part: parts[0] for parts in shared.values() for part in parts}.items():
-            common[first.key] += part.tokens * (part in self._common)
+        self._common = {part for part, count in users.items() if count > 1 and (part.common or not part.parent)}
+        common = Counter({part.key: part.tokens for part in self._common})
         self.prefixes = np.array([common.total() - sum(common[key] for key in s.prefixes) for s in stocks], float)
 
         private = {parent: self.private(parts) for parent, parts in shared.items()}
@@ -72,9 +70,10 @@ class Holdings:
             self.rank[0, column] = text.rank if placement.prefill.queue.holds(text) else Rank.NONE
         unsent = np.zeros_like(self.cold)  # of the replies, since each text was ordered
         firsts = {
-            text.shared[0].key: (column, text.shared[0].tokens)
+            part.key: (column, part.tokens)
             for column, text in enumerate(texts.values())
-            if text.shared and text.shared[0] not in self._common
+            for part in text.shared[: text.request.common + 1]
+            if part not in self._common
         }
         for row, helper in enumerate(helpers, start=1):
             if helper.known or helper.orders:

@@ -108,7 +108,7 @@ class Placement:
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
 
-    def add(self, seat: int, session: Session, new: bool, now: float) -> CachedText:
+    def add(self, seat: int, session: Session, new: bool, now: float, ahead_s: float = 0.0) -> CachedText:
         text = self.prefill.cache.open(session.id, session.head.request, session.tokens, owner(session.head.phone))
         text.prefilled = lambda: self._prefilled.append(seat)
         swapped = not new and session.id in self.began and seat in self.texts
@@ -116,15 +116,15 @@ class Placement:
         if swapped:
             self.swapped.add(seat)
         self.texts[seat], self.seats[session.id] = text, seat
-        self.place(seat, new, now)
+        self.place(seat, new, now, ahead_s)
         return text
 
-    def place(self, seat: int, new: bool, now: float) -> None:
+    def place(self, seat: int, new: bool, now: float, ahead_s: float = 0.0) -> None:
         text = self.texts[seat]
         self.unadmitted[seat] = new
         # Among new ones the short go first.
         text.deadline = now + (
-            text.missing() / self.prefill.pace.tokens(1) if new else PROMISED_RESUME_S - LONGEST_WAIT_S
+            text.missing() / self.prefill.pace.tokens(1) - ahead_s if new else PROMISED_RESUME_S - LONGEST_WAIT_S
         )
         if new:
             helper = self.destination(text) if text.own_missing() else None

@@ -1,6 +1,8 @@
 """Whether a request may have a seat."""
 
 import zlib
+from collections.abc import Collection
+from math import ceil
 
 from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.seating.capacity import Capacity
@@ -9,13 +11,16 @@ RETRY_S = 1.0
 RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
 RETRY_RESUME_S = 0.25
 LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
+STAFF_KEPT_S = 900.0  # after one of the staff has asked, for which a seat is kept for that phone
+SPARE_STAFF_PART = 0.01  # of the seats, that are meanwhile kept for staff who have yet to ask
+MOST_STAFF_PART = 0.1  # that may stand empty for them
 IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
 
 Refusal = tuple[float, str]  # when to retry, and why
 
 
-def full(phone: str, now: float, mean_s: float = RETRY_S) -> Refusal:
-    return _retry_s(phone, now, mean_s), "the cell is full"
+def full(phone: str, now: float, mean_s: float = RETRY_S, staff: bool = False) -> Refusal:
+    return _retry_s(phone, now, RETRY_RESUME_S if staff else mean_s), "the cell is full"
 
 
 def doubted(phone: str, now: float) -> Refusal:
@@ -28,15 +33,21 @@ def _retry_s(phone: str, now: float, mean_s: float) -> float:
 
 
 class Admission:
-    """Sessions that resume go ahead of new ones. While a cell is full, its phones take turns at the seats."""
+    """Sessions that resume go first, and then staff. While a cell is full, its riders take turns at the seats."""
 
-    def __init__(self, capacity: Capacity) -> None:
+    def __init__(self, capacity: Capacity, seated: Collection[str]) -> None:
+        self._seated = seated
+        self._staff: dict[str, float] = {}
         self._capacity = capacity
         self._resuming: dict[str, float] = {}
         self._line_until = 0.0
 
     def forget(self, now: float) -> None:
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
+        self._staff = {phone: until for phone, until in self._staff.items() if until > now}
+
+    def note_staff(self, phone: str, now: float) -> None:
+        self._staff[phone] = now + STAFF_KEPT_S
 
     def resume(self, phone: str, others: int, now: float) -> Refusal | None:
         """For a phone without a seat. `others` is the number of seats that other phones hold."""
@@ -46,21 +57,29 @@ class Admission:
         self._resuming.pop(phone, None)
         return None
 
-    def ask(self, phone: str, seated: bool, others: int, now: float) -> Refusal | None:
+    def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
         self._resuming.pop(phone, None)
-        free = self._capacity.for_new() - others - len(self._resuming)
-        if free > (seated and now < self._line_until):
+        seats = self._capacity.for_new()
+        free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
+        if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
             return None
-        if not seated:
+        if not had_turn:
             self._line_until = now + LINE_KEPT_S
-        return full(phone, now)
+        return full(phone, now, staff=staff)
 
     def at_the_door(self, phone: str, seats: int, now: float) -> Refusal | None:
         """For a phone without a seat, before any CPU goes on its request. The less is spare, the later it returns."""
         cpu = self._capacity.cpu
         cpu.chores += ARRIVAL
-        if seats < self._capacity.by_cpu():
+        if seats < self._capacity.by_cpu() or phone in self._staff:
             return None
         retry_s = RETRY_S / max(cpu.spare, RETRY_S / RETRY_BUSY_S)
         self._line_until = now + LINE_KEPT_S
         return full(phone, now, retry_s)
+
+    def _kept(self, seats: int, free: int) -> int:
+        """For staff. A cell that none have used keeps nothing, and its first one gets the next seat to come free."""
+        most = min(ceil(MOST_STAFF_PART * seats), seats - 1)
+        if not self._staff or not 0 < free <= most + 1:
+            return 0
+        return min(sum(phone not in self._seated for phone in self._staff) + ceil(SPARE_STAFF_PART * seats), most)

@@ -1,23 +1,37 @@
 """Turns what a phone sent into a whole request, from text that the cell already has."""
 
+import re
 import zlib
-from bisect import bisect_right
 from collections.abc import Callable, Iterator
-from itertools import accumulate, takewhile
 
 from msgspec.structs import replace
 
 from draftcell.engine.seating.account import DECODED_TOKEN_S, MESSAGE_S, READ_BYTE_S, REQUEST_S, STORED_BYTE_S
+from draftcell.engine.seating.openings import Openings
 from draftcell.engine.seating.prefixes import NamedPrefixes
-from draftcell.models import layout
+from draftcell.models.notices import Notice
 from draftcell.models.text import Text, reply_text
-from draftcell.protocol.limits import MAX_BLOCKS, MAX_PROMPT_BYTES, MAX_QUOTES
-from draftcell.protocol.phone import Ask, Blocks, Compose, Layout, Named, Passage, Request, Said, encode, session_id
+from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
+from draftcell.protocol.phone import (
+    MISSING_TEXT,
+    NOTICE_MARK,
+    Ask,
+    Blocks,
+    Compose,
+    Named,
+    Passage,
+    Request,
+    Said,
+    encode,
+    session_id,
+)
 from draftcell.sessions.session import Session
 from draftcell.sessions.table import Table
 from draftcell.sessions.texts import by_digest
 
 STORED_ONCE_S = 60  # the span of a file of sessions at the usual retention. Each file has its own copy of a block.
+
+MARKED = re.compile(NOTICE_MARK + "([0-9a-f]{24})")
 
 Charge = Callable[[float], object]  # takes seconds of the server
 
@@ -25,9 +39,17 @@ Charge = Callable[[float], object]  # takes seconds of the server
 class MissingTextError(Exception):
     """The cell lacks something that a phone pointed to. Another phone's text counts as lacking."""
 
+    code = MISSING_TEXT
+
+
+class UnknownNoticeError(MissingTextError):
+    """The phone has only the version, so it cannot send more."""
+
+    code = "unknown_notice"
+
 
 class Composer:
-    """Owns the rule of what is shared: a phone can point only to the operator's prefixes and to its own sessions."""
+    """A phone can point only to the operator's prefixes and notices, and to its own sessions."""
 
     def __init__(
         self,
@@ -37,12 +59,13 @@ class Composer:
         generation: int,
         whole: Callable[[Session], bool] = bool,
     ) -> None:
+        self.openings = Openings(text, named)
+        self.find_notice: Callable[[str], Notice | None] = lambda version: None
         self._whole = whole
         self._generation = generation
         self._table = table
         self._text = text
         self._named = named
-        self._turn_end = layout.turn_end(text)
 
     def session_id(self, phone: str, request: Request) -> bytes:
         return session_id(phone, request, self._generation)
@@ -56,17 +79,28 @@ class Composer:
 
     def compose(self, phone: str, ask: Ask, charge: Charge) -> Request:
         """Text is charged for as it is looked up, so a request that then fails has paid too."""
-        request = ask.request
-        if isinstance(ask, Compose):
-            stored = dict(self._named().blocks)
-            blocks = [stored.get(block, block) for block in self._blocks(phone, ask, stored, charge)]
-            request = replace(request, prefix=tuple(blocks[:-1]), prompt=blocks[-1])
-            free = stored.keys() & by_digest(request)
-            sent = len(encode(ask.passages)) + len(ask.request.prompt.encode())  # and paid for as it came
-            added = sum(len(block.encode()) for block in blocks if block not in free) - sent
-            charge(max(added, 0) * (STORED_BYTE_S - READ_BYTE_S))
-        charge(len(request.prefix) * MESSAGE_S)
-        return self._lay_out(phone, request)
+        stored = dict(self._named().blocks) if isinstance(ask, Compose) else {}
+        given = self._blocks(phone, ask, stored, charge) if isinstance(ask, Compose) else ask.request.blocks
+        *prefix, prompt = self._noticed([stored.get(block, block) for block in given], charge)
+        charge(len(prefix) * MESSAGE_S)
+        request, known = self.openings.lay_out(phone, replace(ask.request, prefix=tuple(prefix), prompt=prompt))
+        free = stored.keys() & by_digest(request)
+        added = sum(len(block.encode()) for block in request.blocks[known:] if block not in free)
+        sent = len(encode((ask.passages, ask.request.prompt) if isinstance(ask, Compose) else ask.request.blocks))
+        charge(max(added - sent, 0) * (STORED_BYTE_S - READ_BYTE_S))  # what was sent was paid for as it came
+        return request
+
+    def _noticed(self, blocks: list[str], charge: Charge) -> list[str]:
+        """With the first mark of a notice replaced by its text."""
+        for place, block in enumerate(blocks):
+            if NOTICE_MARK in block and (mark := MARKED.search(block)):
+                charge(REQUEST_S)
+                if (notice := self.find_notice(mark[1])) is None:
+                    raise UnknownNoticeError("that notice is another cell's, or has expired; ask with the current one")
+                blocks[place] = block[: mark.start()] + self.openings.escaped(notice) + block[mark.end() :]
+                charge(len(blocks[place]) * READ_BYTE_S)
+                break
+        return blocks
 
     def _blocks(self, phone: str, ask: Compose, stored: dict[str, str], charge: Charge) -> Iterator[str]:
         """The prefix's blocks and then the prompt. Quoted ones that the disk has already are added to `stored`."""
@@ -90,6 +124,11 @@ class Composer:
         self, phone: str, version: int, passage: Passage, stored: dict[str, str], charge: Charge
     ) -> list[str | None]:
         """None ends a block."""
+        if isinstance(passage, Named) and (mark := MARKED.fullmatch(passage.name)):
+            charge(REQUEST_S)
+            if (notice := self.find_notice(mark[1])) is None:
+                raise MissingTextError("the cell has no such notice")
+            return [notice.spelled]
         if isinstance(passage, Named):
             named = self._named()
             if version != named.version or passage.name not in named.texts:
@@ -117,14 +156,3 @@ class Composer:
         if (session := self.owned(phone, session_id)) is None or not self._whole(session):
             raise MissingTextError("this phone has no such session, or it has expired")
         return session
-
-    def _lay_out(self, phone: str, request: Request) -> Request:
-        """Shared text starts sooner, which shows that someone has sent it. So only the operator's text is public."""
-        named, text, ends = self._named(), request.text, list(accumulate(map(len, request.prefix)))
-        start = named.leading(text)
-        shared = ends[: len(list(takewhile(named.blocks.__contains__, request.prefix)))]
-        public = [*filter(None, [start]), *layout.spaced(shared, start)][:MAX_BLOCKS]
-        cuts = [*public, *layout.private_cuts(text, public, ends, self._turn_end)]
-        blocks = bisect_right(ends, max(public, default=0))
-        chosen = None if (cuts, len(public)) == (ends, blocks) else Layout(tuple(cuts), len(public))
-        return replace(request, owner=phone if ends or cuts else "", public=blocks, layout=chosen)

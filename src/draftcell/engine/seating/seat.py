@@ -15,6 +15,8 @@ from draftcell.models.base import Job
 from draftcell.protocol.phone import Resume
 from draftcell.sessions.session import Session
 
+STAFF_AHEAD_S = 600.0  # their new sessions stand in line as if they had come so much earlier
+
 
 class State(IntEnum):
     KEPT = auto()  # no connection is attached
@@ -52,6 +54,8 @@ class Seat:
     inherited_reply: bool = False  # the last primary had begun a reply to its phone, and not ended it
     inherited_end: bool = False  # or had ended it, so that it is owed its last ack at most
     from_cell: int | None = None  # that the attached link brought its session from
+    staff: bool = False
+    cached: int = 0  # tokens of its prompt that were not prefilled for it
     ticket: int = 0
     sent: int = 0  # the position up to which acks have been written for this ticket
     gather_until: float = 0.0  # before this, an ack with no order waits for more tokens

@@ -6,8 +6,9 @@ from math import inf
 
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
-from draftcell.engine.seating.account import prefill_s
+from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, doubted, full
+from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
 from draftcell.engine.seating.connections import PhoneConnection
@@ -19,13 +20,13 @@ from draftcell.engine.seating.vetting import Vetting
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched, Head
 from draftcell.protocol.phone import (
-    MISSING_TEXT,
     Alive,
     Ask,
     Draft,
     Error,
     FromPhone,
     Leave,
+    Look,
     Refuse,
     Request,
     Resume,
@@ -53,6 +54,8 @@ class SessionManager:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts = Starts(scheduler, guard, room)
+        self.board = Board(scheduler, composer.openings)
+        composer.find_notice = self.board.find
         self.flush = scheduler.outbox.flush
         self.fetching = migrations.fetching
         self._send = scheduler.outbox.send
@@ -66,7 +69,7 @@ class SessionManager:
         self._composer = composer
         self._guard = guard
         self._room = room
-        self._admission = Admission(room)
+        self._admission = Admission(room, self._seats.by_phone)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
@@ -93,9 +96,15 @@ class SessionManager:
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
             self._contests.asked(connection)
+            if connection.grant.staff:
+                self._admission.note_staff(connection.phone, now)
             if isinstance(message, Ask) or not message.position:
                 self._scheduler.meter.asks.heard(connection.phone, connection, message.ticket, now)
             self._request(connection, message, now)
+        elif isinstance(message, Look):
+            if self.open and not connection.account.request(size, now):
+                connection.send(posted := self.board.posted(message.text))
+                connection.account.charge(len(posted) * READ_BYTE_S, now)
         elif isinstance(message, Leave):
             self._withdraw(connection)
             self._scheduler.meter.asks.left(connection.phone, connection)
@@ -129,6 +138,7 @@ class SessionManager:
             self._inherit(now)
         seats.tick(now, elapsed_s, self._scheduler.primary.retention_s)
         seats.table.tick(now, self._scheduler.primary)
+        self.board.tick(now)
         self._seat_vetted(now)
         unread, self._unread = self._unread, {}
         for retry in unread.values():
@@ -165,6 +175,7 @@ class SessionManager:
         return seat is not None
 
     def adopted(self, adopted: Adopted, now: float) -> None:
+        self.board.adopted(adopted.pieces)
         for session in adopted.replaced:
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and (seat.session is session or session.id in self._scheduler.placement.seats):
@@ -175,6 +186,7 @@ class SessionManager:
                 self._scheduler.start(seat, now, 0.0)
 
     def close(self, now: float) -> None:
+        self.board.close()
         for seat in self._seats.by_phone.values():
             self._scheduler.forget(seat, now)
 
@@ -284,7 +296,7 @@ class SessionManager:
             phone, seat = connection.phone, seats.by_phone.get(connection.phone)
             if seat is not None and (seat.running or seat.state is STARTING):
                 del self._announced[connection]
-            elif not (self._closing or self._admission.ask(phone, bool(seat), len(seats) - bool(seat), now)):
+            elif not (self._closing or self._admission.ask(phone, bool(seat), now, connection.grant.staff)):
                 del self._announced[connection]
                 self._uploading[connection] = seat = seat or seats.take(phone, now)
                 seats.await_request(seat)
@@ -309,7 +321,7 @@ class SessionManager:
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
-            self._send(connection, Error(ask.ticket, MISSING_TEXT, str(error)))
+            self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
         self._vetting.start(connection, ask, request)
         self._seat_vetted(now)
@@ -334,11 +346,12 @@ class SessionManager:
         if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):
             return
         seat = self._seats.by_phone.get(connection.phone)
-        others = len(self._seats) - (seat is not None)
+        staff = connection.grant.staff
         had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
-        refusal = self._admission.ask(connection.phone, had_turn, others, now)
-        if not refusal and (self._closing or not self._guard.has_room(name, request, now, new=True)):
-            refusal = full(connection.phone, now)
+        refusal = self._admission.ask(connection.phone, had_turn, now, staff)
+        while not refusal and (self._closing or not self._guard.has_room(name, request, now, new=True)):
+            if self._closing or not (staff and self._turn_away_newcomer(now, for_staff=True)):
+                refusal = full(connection.phone, now, staff=staff)
         if refusal:
             if seat is not None and not (seat.running or seat.owed_elsewhere(connection)):  # TCP may deliver late
                 self._free(seat, now)
@@ -401,9 +414,9 @@ class SessionManager:
                 return False
         return True
 
-    def _turn_away_newcomer(self, now: float) -> bool:
+    def _turn_away_newcomer(self, now: float, for_staff: bool = False) -> bool:
         """The latest that has a seat and is not yet admitted, if there is one."""
-        if (seat := self.starts.last_newcomer()) is not None:
+        if (seat := self.starts.last_newcomer(for_staff)) is not None:
             self._turn_away(seat, now)
         return seat is not None
 
@@ -454,6 +467,7 @@ class SessionManager:
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
         start = self.starts.prepare(seat, waited_s, resume.position > 0, now)
         self._vacate(seat, now)
+        seat.staff = connection.grant.staff
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
         connection.account.seated(session, resume.position, new, now)

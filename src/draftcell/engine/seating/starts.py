@@ -13,7 +13,7 @@ from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
-from draftcell.engine.seating.seat import Seat
+from draftcell.engine.seating.seat import STAFF_AHEAD_S, Seat
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
@@ -82,11 +82,12 @@ class Starts:
         if self._starts.pop(seat, None) is not None:
             self._starting[seat.number] = False
 
-    def last_newcomer(self) -> Seat | None:
-        """Of those that are not yet admitted, and have room in this server's cache."""
+    def last_newcomer(self, for_staff: bool) -> Seat | None:
+        """Of those that are not yet admitted, and have room in this server's cache. Staff yield last."""
         placement = self._scheduler.placement
         here = placement.unadmitted & ~placement.hosted
-        return next((seat for seat in reversed(self._starts) if here[seat.number]), None)
+        seats = (seat for seat in reversed(self._starts) if here[seat.number] and not (for_staff and seat.staff))
+        return min(seats, key=lambda seat: seat.staff, default=None)
 
     def stuck(self, now: float) -> list[Seat]:
         """Newcomers that have long got no nearer to admission, whatever holds them. A line that moves is progress."""
@@ -110,7 +111,7 @@ class Starts:
         placement = self._scheduler.placement
         cached = self._starting if (ready := placement.ready_at_home()) is None else ready | placement.hosted
         seats = [self._seats.by_number[number] for number in np.flatnonzero(self._starting & cached).tolist()]
-        for seat in sorted(seats, key=lambda seat: self._starts[seat].since):
+        for seat in sorted(seats, key=lambda seat: self._starts[seat].since - STAFF_AHEAD_S * seat.staff):
             self._start(seat, self._starts[seat], now)
 
     def show_progress(self, helpers: Helpers, now: float) -> None:

@@ -53,7 +53,7 @@ class _Process:
 
 
 class Caches:
-    """Owns what each verifier process could hold, and the prefixes that the history has declared."""
+    """Owns what each verifier process could hold, and the prefixes and notices that the history has declared."""
 
     def __init__(self, verdicts: Verdicts, models: Mapping[int, VerifierSpec], replies: Mapping[str, Reply]) -> None:
         self.prefixes: dict[str, str] = {}
@@ -97,11 +97,11 @@ class Caches:
                 process.texts[job.name].prefills.append((len(process.batches) - 1, job.prefilled))
             if job.name not in self.prefixes:
                 self.produced.setdefault(job.name, 0)
-        prefixes = set()
+        prefixes: set[str] = set()
         for job in batch.jobs:
             reply = self._replies.get(job.name)  # with clocks that differ, its `ask` may be yet to come
-            if reply is not None and reply.prefix is not None:
-                prefixes.add(reply.prefix)
+            if reply is not None:
+                prefixes.update(reply.shared)
             if job.position is None:
                 continue
             if job.name in self.prefixes:

@@ -1,7 +1,7 @@
 """Judges a history against the five promises, in one pass, so that memory follows sessions and not events."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from math import inf
 from pathlib import Path
@@ -11,6 +11,7 @@ from draftcell.lab.check.audits import audit_caches, audit_tokens
 from draftcell.lab.check.batches import Batches
 from draftcell.lab.check.caches import Caches
 from draftcell.lab.check.darkness import FirstWait, dark_spells
+from draftcell.lab.check.notices import Notices
 from draftcell.lab.check.primaries import Primaries
 from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored, count_ack, open_reply
 from draftcell.lab.check.shares import ShareTables
@@ -46,6 +47,7 @@ class Checker:
         self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
         self._has_cache = scenario.verifier.prefill_token_ms > 0
         self._caches = Caches(self.verdicts, scenario.verifiers, self.replies)
+        self._notices = Notices(self.verdicts, scenario, waits_from_s)
         self._primaries = Primaries(self.verdicts, self.waits, scenario.lend, self.replies)
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
         self._latest: dict[int, Reply] = {}  # by phone
@@ -92,6 +94,9 @@ class Checker:
                 self._primaries.shares(event)
                 self.waits.served(event.cell, event.epoch)
                 self.tally.cells_with_shares.add(event.cell)
+            case events.Notice():
+                self._notices.published(event)
+                self._caches.prefix(event)
             case events.Prefix():
                 self._prefix(event)
             case events.Ask():
@@ -133,6 +138,7 @@ class Checker:
         for phone in list(self._waiting):
             self._stop_waiting(phone, end_s)
         self._batches.finish(end_s)
+        self._notices.finish()
         if self._has_cache:
             self._caches.finish(end_s, self.outsiders)
             self._primaries.finish(end_s)
@@ -151,13 +157,15 @@ class Checker:
                 self.verdicts.broken("resume", t, what)
         return self.verdicts
 
-    def answered(self) -> list[FirstWait]:
-        return [(cell, *span) for cell, spans in self.tally.first_tokens_s.items() for span in spans]
+    def answered(self, phones: Container[int] | None = None) -> list[FirstWait]:
+        return [wait for phone, wait in self.tally.first_tokens_s if phones is None or phone in phones]
 
-    def unanswered(self) -> list[FirstWait]:
+    def unanswered(self, phones: Container[int] | None = None) -> list[FirstWait]:
         """Each such request waited until its phone left or the run ended."""
         left_s, end_s = self.tally.left_s, self.scenario.duration_s
-        replies = (reply for reply in self.replies.values() if not reply.shown)
+        replies = (
+            reply for reply in self.replies.values() if not reply.shown and (phones is None or reply.phone in phones)
+        )
         return [(reply.cell, reply.asked_s, min(left_s.get(reply.phone, inf), end_s)) for reply in replies]
 
     def _kept_until_s(self, reply: Reply) -> float:
@@ -201,6 +209,7 @@ class Checker:
         if ask.session in self.replies or ask.seed in self._seeds:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used a session or a seed a second time")
         self._seeds.add(ask.seed)
+        self._notices.asked(ask)
         if ask.prefix is not None and ask.prefix not in self._caches.prefixes:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used the prefix {ask.prefix} before it was given")
         if 0 <= ask.phone < len(self.phones) and ask.prefix != self.phones[ask.phone].group.prefix:

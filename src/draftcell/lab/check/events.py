@@ -22,6 +22,10 @@ class Prefix(Base):
     text: str
 
 
+class Notice(Prefix):
+    cell: int
+
+
 class Ask(Base):
     phone: int
     cell: int
@@ -30,6 +34,8 @@ class Ask(Base):
     seed: Annotated[int, Meta(ge=0)]
     max_tokens: int
     prefix: str | None = None  # its name
+    notice: str | None = None  # likewise
+    waited_s: Annotated[float, Meta(ge=0)] = 0.0  # for that notice, before this
 
 
 class Admit(Base):
@@ -137,7 +143,8 @@ class Load(Base):
     of: str = "phones"  # or "shaper"
 
 
-Event = Prefix | Ask | Admit | Refuse | Ack | Leave | Move | Shares | Batch | Fault | Repair | Read | Stored | Load
+OfPhone = Ask | Admit | Refuse | Ack | Leave | Move
+Event = Prefix | Notice | OfPhone | Shares | Batch | Fault | Repair | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

@@ -21,7 +21,7 @@ class Reply:
 
     __slots__ = (
         "_state", "_target", "admitted_s", "asked_s", "cell", "committed", "epoch", "length", "moves",
-        "phone", "prefix", "progress_s", "prompt_tokens", "recorded", "session", "shown", "stored", "wrong",
+        "phone", "progress_s", "prompt_tokens", "recorded", "session", "shared", "shown", "stored", "wrong",
     )  # fmt: skip
 
     def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "", recorded: list[int] | None = None) -> None:
@@ -29,9 +29,9 @@ class Reply:
         self.session = ask.session
         self.phone = ask.phone
         self.cell = ask.cell
-        self.prefix = ask.prefix
+        self.shared = tuple(filter(None, (ask.prefix, ask.notice)))  # by name
         self.prompt_tokens = text_tokens(ask.prompt)
-        self.asked_s = ask.t
+        self.asked_s = ask.t - ask.waited_s
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
         self.shown = 0
@@ -65,7 +65,8 @@ class Reply:
 
 def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str], target: list[int] | None = None) -> Reply:
     line = recording.lines.get(ask.prompt) if (recording := scenario.recording) else None
-    return Reply(ask, scenario.seed, prefixes.get(ask.prefix or "", ""), line.reply if line else target)
+    shared = prefixes.get(ask.prefix or "", "") + prefixes.get(ask.notice or "", "")
+    return Reply(ask, scenario.seed, shared, line.reply if line else target)
 
 
 def count_ack(reply: Reply, ack: Ack) -> int:

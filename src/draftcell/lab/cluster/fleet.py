@@ -20,7 +20,7 @@ from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.models.load import STAND_IN
 from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import ControlSettings, Fleet, RecordSettings, load_fleet, save_fleet
+from draftcell.settings import ControlSettings, RecordSettings, load_fleet, save_fleet
 
 RELAYED = {"partition", "mute", "deafen"}
 RIGGED = {"full_disk", "slow_disk", "hang_verifier", "clock_jump"}
@@ -136,7 +136,10 @@ async def cluster_for(
         children = stack.enter_context(closing(Children(logs)))
         fleet = fleet_for(scenario, control, ports)
         if secure:
-            fleet = _secured(fleet, folder)
+            fleet = replace(fleet, tls=local_tls(folder / "secrets"))
+        if secure or scenario.has_staff:  # only a signed token can mark staff
+            write_secret(secret := folder / "secret")
+            fleet = replace(fleet, secret_file=str(secret))
         members = None
         if etcd or kinds & ON_ETCD:
             members = await stack.enter_async_context(
@@ -150,10 +153,3 @@ async def cluster_for(
             await cluster.start_relay(scenario.station_round_trip_ms)
         await cluster.start(rigged=bool(kinds & RIGGED))
         yield cluster
-
-
-def _secured(fleet: Fleet, folder: Path) -> Fleet:
-    tls = local_tls(folder / "secrets")
-    secret = folder / "secrets" / "secret"
-    write_secret(secret)
-    return replace(fleet, secret_file=str(secret), tls=tls)

@@ -56,12 +56,17 @@ async def run_phones(
         for name, text in scenario.prefixes.items():
             history.add(start, "prefix", name=name, text=text)
     for spec in specs:
-        credential = credentials.issue("phone", str(spec.phone))
+        credential = credentials.issue("phone", str(spec.phone), staff=spec.group.staff)
         radio = Radio(spec, shapers, credential)
         network = WebSocketNetwork(tls, opener=radio.open)
         riders.append(Rider(spec, scenario, clock, network, urls[spec.cell], credential, history.add, start))
         for at_s, cell in moves(spec, cells, scenario.duration_s):
             clock.call_at(start + at_s, partial(radio.move, riders[-1], urls[cell], cell))
+    posting = None
+    if scenario.notice_bytes:
+        from draftcell.lab.phones.publisher import publish_notices  # with aiohttp, which phones do not otherwise need
+
+        posting = asyncio.create_task(publish_notices(scenario, {s.phone for s in specs}, fleet, clock, start, history))
     collect_seldom()
     lateness = Lateness(clock, start)
 
@@ -70,6 +75,8 @@ async def run_phones(
             await asyncio.wait_for(stop.wait(), min(left_s, FLUSH_EVERY_S))
         history.flush()
 
+    if posting is not None and not posting.cancel():
+        posting.result()
     history.add(clock.time(), "load", phones=len(riders), **lateness.stop())
     for rider in riders:
         rider.leave()

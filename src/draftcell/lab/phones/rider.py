@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Sequence
+from functools import partial
 from typing import Protocol
 
 from draftcell.client.errors import ClientError
@@ -14,10 +15,12 @@ from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.limits import PING_EVERY_S, PRIMARY_PINGS
 from draftcell.protocol.phone import Ack, Admit, Error, Refuse, Request, session_id
+from draftcell.sessions.texts import digest
 
 # By then every server has given up a vanished phone's links. An hour's worth would use up this machine's ports.
 SOCKETS_KEPT_S = (PRIMARY_PINGS + 2) * PING_EVERY_S
 PAUSE_AFTER_ERROR_S = 1.0
+SOONEST_LOOK_S, LATEST_LOOK_S = 0.005, 0.25
 
 
 class Recorder(Protocol):
@@ -70,6 +73,7 @@ class Rider(Listener):
         self._rng = random.Random(spec.seed)
         self._asker = asker_for(spec, scenario, clock)
         self._prefix = () if spec.group.prefix is None else (scenario.prefixes[spec.group.prefix],)
+        self._noticed = bool(scenario.notice_bytes)
         self._asked = 0
         self._session = ""
         self._vanishing: Timer | None = None
@@ -113,18 +117,27 @@ class Rider(Listener):
         if error is not None:
             self._note("error", session=self._session, kind=type(error).__name__, message=str(error))
             pause_s = max(pause_s, PAUSE_AFTER_ERROR_S)
-        self._next = self._clock.call_at(self._clock.time() + pause_s, self._ask)
+        then = self.leave if self._asked == self._spec.group.questions else self._ask
+        self._next = self._clock.call_at(self._clock.time() + pause_s, then)
 
-    def _ask(self) -> None:
+    def _ask(self, wanted_at: float | None = None) -> None:
+        """It may first have to fetch the cell's notice. The event says how long that took, so the wait is counted."""
         if self.phone is None:
+            return
+        now, notice = self._clock.time(), self.phone.notice() if self._noticed else None
+        waited_s = 0.0 if wanted_at is None else now - wanted_at
+        if self._noticed and not (notice and notice.text):
+            look_at = now + min(max(waited_s / 8, SOONEST_LOOK_S), LATEST_LOOK_S)
+            self._next = self._clock.call_at(look_at, partial(self._ask, now - waited_s))
             return
         spec, group = self._spec, self._spec.group
         (prompt, max_tokens), seed = self._asker.question(self._rng), spec.phone << 32 | self._asked
-        request = Request(prompt, seed, max_tokens, prefix=self._prefix)
+        request = Request(prompt, seed, max_tokens, prefix=(*self._prefix, notice.spelled) if notice else self._prefix)
         self._asked += 1
         self._session = session_id(str(spec.phone), request).hex()
         keys = {"prompt": prompt, "seed": seed, "max_tokens": max_tokens}
-        named = {"prefix": group.prefix} if self._prefix else {}
+        named: dict[str, object] = {"prefix": group.prefix} if self._prefix else {}
+        named |= {"notice": digest(notice.spelled), "waited_s": round(waited_s, 6)} if notice else {}
         self._note("ask", cell=self.phone.cell, session=self._session, **keys, **named)
         self.phone.ask(request, self, new=True)
 

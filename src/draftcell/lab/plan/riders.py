@@ -10,6 +10,8 @@ from draftcell.errors import UserError
 from draftcell.lab.scenario import yardstick
 from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.run import simulate
+from draftcell.models.standin.cache import TOKEN_BYTES
+from draftcell.protocol.limits import MAX_PROMPT_BYTES
 from draftcell.settings import ControlSettings
 
 CLOSE_ENOUGH = 1.05  # between a crowd that is served and one that is not
@@ -34,22 +36,34 @@ KINDS = (
 
 
 @dataclass(frozen=True)
+class Target:
+    rate: float  # of the slowest 5%, with the wait for each first token
+    first_token_s: float  # at p99, from the ask
+    arrivals_s: float | None = None  # of riders who ask once. Without it, riders stay and ask without pause.
+
+
+@dataclass(frozen=True)
 class Served:
     riders: int = 0
     goodput_tokens_s: float = 0.0
     median_tokens_s: float = 0.0
     slowest_5_percent_tokens_s: float = 0.0
-    in_time: bool = True  # nobody was refused, and every promise held
+    first_token_s: float = 0.0  # at p99
+    in_time: bool = True  # nobody was refused, first tokens met the target, and every promise held
 
 
-def most_riders(scenario: Scenario, kind: Kind, rate: float, most: int) -> Served:
-    """The rate is that of the slowest 5%, with the wait for each first token."""
+def most_riders(scenario: Scenario, kind: Kind, target: Target, most: int) -> Served:
+    """With a rate of arrivals, the riders are all who come in the run, and they are no more than it brings."""
+    rate, passing = target.rate, target.arrivals_s is not None
 
     def serve(riders: int) -> Served:
-        report = simulate(station(scenario, kind, riders), ControlSettings(floor_tokens_s=rate))
+        report = simulate(station(scenario, kind, riders, passing), ControlSettings(floor_tokens_s=rate))
         rates = report.goodput_tokens_s, report.median_tokens_s, report.slowest_5_percent_tokens_s
-        return Served(riders, *rates, in_time=report.held and not report.refusals)
+        first_s = report.first_token_s.p99
+        return Served(riders, *rates, first_s, report.held and not report.refusals and first_s <= target.first_token_s)
 
+    if passing:
+        return search(serve, rate, most, most)
     batch = station(scenario, kind, scenario.verifier.max_batch)
     try:
         first = yardstick.figures(batch, draw_phones(batch))["verifier_only"] / rate
@@ -77,13 +91,35 @@ def search(serve: Callable[[int], Served], rate: float, first: int, most: int) -
     return best
 
 
-def station(scenario: Scenario, kind: Kind, riders: int) -> Scenario:
-    """The scenario's first cell with that many riders, who come early, stay and ask without pause."""
+def station(scenario: Scenario, kind: Kind, riders: int, passing: bool = False) -> Scenario:
+    """The scenario's first cell with that many riders, who come early, stay and ask without pause.
+
+    Or they are `passing`: each comes at any time, asks once and leaves.
+    """
     groups = [group for cell, group in scenario.placed() if cell == scenario.cells[0] and group.count]
     ends = [0, *accumulate(group.count for group in groups)]
     counts = [last - first for first, last in pairwise(round(riders * end / ends[-1]) for end in ends)]
-    steady = {"cell": 0, "cells": 1, "join_s": (0.0, scenario.warmup_s / 2), "stay_s": None, "move_s": None}
+    join_s, questions = (0.0, scenario.duration_s if passing else scenario.warmup_s / 2), 1 if passing else None
+    steady = {"cell": 0, "cells": 1, "join_s": join_s, "questions": questions, "stay_s": None, "move_s": None}
     drafts = {"ranked": kind.ranked or 0} | ({"draft_tokens_s": NEVER_TOKENS_S} if kind.ranked is None else {})
     phones = [replace(g, count=n, think_s=0.0, **steady, **drafts) for g, n in zip(groups, counts, strict=True) if n]
     corpus = scenario.corpus if kind.corpus else None
     return replace(scenario, servers=3, lend=False, faults=(), phones=tuple(phones), corpus=corpus)
+
+
+def with_prompts(scenario: Scenario, shared_tokens: int, own_tokens: int) -> Scenario:
+    """Every request begins with one text that is prefilled once, and then has its own. 0 leaves either as it is."""
+    if (size := TOKEN_BYTES * (shared_tokens + own_tokens)) > MAX_PROMPT_BYTES:
+        raise UserError(
+            f"the prompt has {size // TOKEN_BYTES} tokens, and can be simulated up to {MAX_PROMPT_BYTES // TOKEN_BYTES}"
+        )
+    phones = scenario.phones
+    if own_tokens:
+        phones = tuple(replace(group, prompt_bytes=TOKEN_BYTES * own_tokens) for group in phones)
+    if shared_tokens:
+        sizes, phones = (
+            {"system": TOKEN_BYTES * shared_tokens},
+            tuple(replace(each, prefix="system") for each in phones),
+        )
+        return replace(scenario, phones=phones, prefix_bytes=sizes)
+    return replace(scenario, phones=phones)

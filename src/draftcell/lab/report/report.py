@@ -88,6 +88,8 @@ class Report(Struct, kw_only=True):
     baseline_waits_over_2_s: int  # which only a baseline is allowed
     first_token_s: Times  # from the first attempt. One that was kept waiting to the end counts with that time.
     first_token_outside_faults_s: Times
+    staff_first_token_s: Times | None = None  # these two if there are staff, who also count above
+    staff_first_token_outside_faults_s: Times | None = None
     reply_s: Times
     unfinished_replies: int
     sessions: int
@@ -125,7 +127,7 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
     by_cell = defaultdict(list)
     for phone in phones:
         by_cell[phone.cell].append(phone)
-    firsts = checker.answered() + [wait for wait in checker.unanswered() if wait[2] - wait[1] > LONGEST_WAIT_S]
+    firsts, staff = _firsts(checker), _firsts(checker, {spec.phone for spec in checker.phones if spec.group.staff})
     first_s, calm_s = _times_s(firsts), _times_s(_outside_faults(firsts, checker))
     unfinished_s = _unfinished_s(checker)
     cells = [_cell(n, by_cell[n], first_s[n], calm_s[n], unfinished_s[n], checker) for n in scenario.cells]
@@ -147,6 +149,8 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
         baseline_waits_over_2_s=waits.excused,
         first_token_s=Times.of([*chain(*first_s.values())]),
         first_token_outside_faults_s=Times.of([*chain(*calm_s.values())]),
+        staff_first_token_s=_spread(staff) if scenario.has_staff else None,
+        staff_first_token_outside_faults_s=_spread(_outside_faults(staff, checker)) if scenario.has_staff else None,
         reply_s=Times.at_least([*chain(*tally.reply_times_s.values())], [*chain(*unfinished_s.values())]),
         unfinished_replies=sum(map(len, unfinished_s.values())),
         sessions=len(checker.replies),
@@ -180,6 +184,15 @@ def _measured_s(scenario: Scenario) -> float:
 def _before_fault(tokens: int, checker: Checker) -> float | None:
     measured_s = checker.tally.first_fault_s - checker.scenario.warmup_s
     return round(tokens / measured_s, 2) if measured_s > 0 else None
+
+
+def _firsts(checker: Checker, phones: set[int] | None = None) -> list[FirstWait]:
+    unanswered = (wait for wait in checker.unanswered(phones) if wait[2] - wait[1] > LONGEST_WAIT_S)
+    return [*checker.answered(phones), *unanswered]
+
+
+def _spread(firsts: Iterable[FirstWait]) -> Times:
+    return Times.of([end_s - start_s for _, start_s, end_s in firsts])
 
 
 def _outside_faults(firsts: list[FirstWait], checker: Checker) -> Iterable[FirstWait]:

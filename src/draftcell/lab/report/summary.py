@@ -52,6 +52,8 @@ def _figures(report: Report) -> Table:
     table.add_row("Longest wait", f"{report.longest_wait_s:.2f} s{calm}")
     calm = f" ({report.first_token_outside_faults_s.p99:.2f} s outside faults)" if report.faults else ""
     table.add_row("First token", _times(report.first_token_s) + calm)
+    if report.staff_first_token_s is not None:
+        table.add_row("For staff", _times(report.staff_first_token_s))
     table.add_row("Whole reply", f"{_times(report.reply_s)}, counting {report.unfinished_replies:,} unfinished")
     seats = f"{report.seats_mean:,.0f} seated on average, {report.refused_phones:,} refused"
     table.add_row("Phones", f"{len(report.phones):,}; {seats}")

@@ -5,6 +5,7 @@ from math import ceil
 
 from msgspec import Struct
 
+from draftcell.lab.check.darkness import FirstWait
 from draftcell.lab.check.events import Batch
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.scenario.spec import Scenario
@@ -33,9 +34,8 @@ class Tally:
         self.tokens_before_fault: Counter[int] = Counter()  # these two by cell
         self.refusals_before_fault: Counter[int] = Counter()
         self.window_tokens = [0] * ceil(scenario.duration_s / WINDOW_S)
-        # By cell: when each reply was asked for and when its first token came, and how long each took in all.
-        self.first_tokens_s: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
-        self.reply_times_s: defaultdict[int, list[float]] = defaultdict(list)
+        self.first_tokens_s: list[tuple[int, FirstWait]] = []  # each with its phone
+        self.reply_times_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
         self.refusals: Counter[int] = Counter()
         self.left_s: dict[int, float] = {}
         self.cells_with_shares: set[int] = set()
@@ -45,7 +45,7 @@ class Tally:
 
     def shown(self, reply: Reply, t: float, tokens: int, first: bool) -> None:
         if first:
-            self.first_tokens_s[reply.cell].append((reply.asked_s, t))
+            self.first_tokens_s.append((reply.phone, (reply.cell, reply.asked_s, t)))
         if 0 <= t < self._to_s:
             self.window_tokens[int(t / WINDOW_S)] += tokens
             if t >= self._from_s:

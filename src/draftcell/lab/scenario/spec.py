@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 from draftcell.control.policies import POLICIES
 from draftcell.errors import UserError
 from draftcell.models.standin.recording import Recording, load_recording
-from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
+from draftcell.protocol.limits import MAX_NOTICE_BYTES, MAX_PROMPT_BYTES, MAX_REPLY_TOKENS
 from draftcell.settings import (
     BatchSize,
     BatchTokens,
@@ -172,6 +172,7 @@ class Group(Table, frozen=True, kw_only=True):
     count: Annotated[int, Meta(ge=0, le=MOST_PHONES)]
     join_s: Spread = 0.0
     stay_s: Spread | None = None
+    questions: Annotated[int, Meta(ge=1)] | None = None  # after which a phone leaves
     move_s: Spread | None = None  # between moves to the next cell and back
     draft_tokens_s: Spread
     agreement: Spread | None = None  # these three may be left out only with `replies`
@@ -186,6 +187,7 @@ class Group(Table, frozen=True, kw_only=True):
     confidence_bias: Spread = 1.0
     fading: Spread = 0.0
     vouches: bool = True  # phones of 0.4.0 cannot, and so wait at a cell that is in doubt
+    staff: bool = False
 
     def __post_init__(self) -> None:
         _check_spreads(self)
@@ -238,6 +240,8 @@ class Scenario(Table, frozen=True, kw_only=True):
     verifier: VerifierSpec
     uplink: UplinkSpec
     prefix_bytes: PrefixSizes = field(default_factory=dict)
+    notice_bytes: Annotated[int, Meta(ge=32, le=MAX_NOTICE_BYTES)] | None = None  # of each cell's own
+    notice_every_s: Annotated[float, Meta(ge=1, le=LONGEST_S)] | None = None  # or else it never changes
     stations: tuple[StationSpec, ...] = ()
     phones: Annotated[tuple[Group, ...], Meta(min_length=1)]
     faults: tuple[Fault, ...] = ()
@@ -248,6 +252,8 @@ class Scenario(Table, frozen=True, kw_only=True):
             raise ValueError(f"warmup_s: must be less than duration_s, which is {self.duration_s:g}")
         if not 0 < sum(group.count * group.cells for group in self.phones) <= MOST_PHONES:
             raise ValueError(f"phones: the counts must add up to between 1 and {MOST_PHONES}")
+        if self.notice_every_s and not self.notice_bytes:
+            raise ValueError("notice_every_s: needs notice_bytes")
         self._check_stations()
         homes = self.homes
         for index, group in enumerate(self.phones):
@@ -317,6 +323,10 @@ class Scenario(Table, frozen=True, kw_only=True):
         """Each prefix's text, which follows from the seed and its name."""
         sizes = self.prefix_bytes.items()
         return {name: random_text(size, random.Random(f"{self.seed}/prefix/{name}")) for name, size in sizes}
+
+    @property
+    def has_staff(self) -> bool:
+        return any(group.staff for group in self.phones)
 
     def placed(self) -> list[tuple[int, Group]]:
         return [(group.cell + step, group) for group in self.phones for step in range(group.cells)]

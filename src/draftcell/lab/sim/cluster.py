@@ -14,6 +14,7 @@ from draftcell.lab.scenario.moves import moves
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.network import Backhaul
+from draftcell.lab.sim.publisher import Publisher
 from draftcell.lab.sim.radio import Handset, Station
 from draftcell.lab.sim.records import RecordStore
 from draftcell.lab.sim.world import LateError, World
@@ -41,6 +42,7 @@ class Cluster:
         self.on_machine: Callable[[Machine], object] = lambda machine: None
         self.start_s = self.world.now
         self.fleet = fleet
+        self._staff: set[str] = set()
         self._handsets: dict[int, Handset] = {}
 
     @property
@@ -54,6 +56,8 @@ class Cluster:
         self.start_s = self.world.now
         for name, text in self.scenario.prefixes.items():
             self.note(self.start_s, "prefix", name=name, text=text)
+        for cell in self.stations:
+            Publisher(self, cell)
         for spec in draw_phones(self.scenario):
             if spec.cell in self.stations:
                 self.add_rider(spec)
@@ -70,6 +74,7 @@ class Cluster:
         for server in fleet.servers:
             if server.name not in self.machines:
                 machine = Machine(server, self.hardware, self.backhaul, self.store, self.note)
+                machine.staff = self._staff
                 self.machines[server.name] = machine
                 self.on_machine(machine)
                 machine.start(fleet)
@@ -81,6 +86,7 @@ class Cluster:
     def add_rider(self, spec: PhoneSpec) -> None:
         handset = self._handsets[spec.phone] = Handset(spec, self.stations[spec.cell])
         urls, name = cell_urls(self.fleet, spec.cell), str(spec.phone)
+        self._staff.update([name] * spec.group.staff)
         self.riders[spec.phone] = Rider(spec, self.scenario, self.world, handset, urls, name, self.note, self.start_s)
         for at_s, cell in moves(spec, list(self.stations), self.scenario.duration_s):
             self.world.call_at(self.start_s + at_s, partial(self.move, spec.phone, cell))

@@ -1,5 +1,6 @@
 """One station's server: a host, a data folder, and the real `Node` for as long as a process lives."""
 
+from collections.abc import Container
 from functools import partial
 from typing import cast
 
@@ -19,7 +20,8 @@ from draftcell.lab.sim.verifier import Accelerator, Waver
 from draftcell.lab.sim.workers import Nodes, Worker
 from draftcell.lab.sim.world import Process, World
 from draftcell.models.base import Job, Verified
-from draftcell.net.credentials import Credentials
+from draftcell.net.credentials import Audience, Credentials
+from draftcell.protocol.access import Grant
 from draftcell.protocol.admin import CellStatus
 from draftcell.protocol.peer import Member
 from draftcell.server.crowding import EVERY_S
@@ -43,6 +45,17 @@ class Hardware(Struct, frozen=True, kw_only=True):
     clock_offset_s: float = 0.0  # the most that it is ahead
 
 
+class Names(Credentials):
+    """Simulated phones show only their names, so these stand for tokens that mark staff."""
+
+    def __init__(self, staff: Container[str]) -> None:
+        super().__init__(None)
+        self._staff = staff
+
+    def grant(self, audience: Audience, credential: str) -> Grant:
+        return super().grant(audience, credential)._replace(staff=credential in self._staff)
+
+
 class Machine:
     def __init__(
         self, settings: ServerSettings, hardware: Hardware, backhaul: Backhaul, store: RecordStore, record: Recorder
@@ -56,6 +69,7 @@ class Machine:
         self.tap: Tap | None = None  # on its phones' links
         self.date_error_s = 0.0  # from its next start
         self.station: Nodes | None = None  # if it has workers
+        self.staff: Container[str] = ()
         self.waver: Waver | None = None
         self._last_verifier: Accelerator | None = None
         self._settings = settings
@@ -86,7 +100,7 @@ class Machine:
         self.station = None
         if workers.count == 1:
             ports = process, network, self.folder, self.folder, RecordClient(self._store, self.name, process)
-            self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Credentials(None))
+            self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Names(self.staff))
         else:
             self.station = Nodes(workers, process, self.verifier, self.folder, network)
             self.node = cast("Node", self.station)
@@ -101,7 +115,7 @@ class Machine:
         station.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
         worker, start = Worker(station, number, process), self.member.start + len(station.process.children) - 1
         ports = process, worker, worker, worker, RecordClient(self._store, self.name, process), worker.port.share
-        worker.node = Node(self.name, start, fleet, *ports, Credentials(None), worker=(station.plan, number))
+        worker.node = Node(self.name, start, fleet, *ports, Names(self.staff), worker=(station.plan, number))
         station.workers[number] = worker
 
     @property

@@ -8,6 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from draftcell.cell.node import Node
+from draftcell.engine.seating.board import Board
 from draftcell.lab.sim.disk import Folder
 from draftcell.lab.sim.links import LOST
 from draftcell.lab.sim.world import Callback, Process
@@ -186,6 +187,9 @@ class Nodes:
 
     def status(self) -> ServerStatus:
         return replace(self.workers[0].node.status(), cells=[cell.status() for cell in self.cells.values()])
+
+    def board(self, cell: int) -> Board | None:
+        return worker.node.board(cell) if (worker := self.of(cell)).process.alive else None
 
     def stored(self, cell: int) -> list[StoredSession] | None:
         return self.of(cell).node.stored(cell)

@@ -1,0 +1,46 @@
+// A phone's copy of its cell's notice. The primary's status names the version, and the phone fetches it if it is asked for.
+
+const MARK = "\ufdd2";
+const LOOK_AGAIN_MS = 1500;
+
+function noticeOf({ version, text, tools }) {
+  const spelled = text ?? MARK + version;
+  return Object.freeze({
+    version,
+    text,
+    tools: JSON.parse(tools).map(({ strict, ...tool }) => (strict === null ? tool : { ...tool, strict })),
+    spelled,
+    after: (system) => [system, spelled].filter(Boolean).join("\n\n"),
+  });
+}
+
+const NONE = noticeOf({ version: "", text: "", tools: "[]" });
+
+export class Noticeboard {
+  #held = NONE;
+  #asked = null;
+
+  /** The text under the name by which its cell knows it. */
+  get names() {
+    return this.#held.text ? { [MARK + this.#held.version]: this.#held.text } : {};
+  }
+
+  /** Null until a primary has named the version, and this phone has it. Call again soon. */
+  current(links, withText) {
+    const link = links.primary;
+    if (!link) return null;
+    const { notice: version, epoch } = link.status;
+    if (!version) return NONE;
+    if (version === this.#held.version && (this.#held.text !== null || !withText)) return this.#held;
+    const [asked, now] = [this.#asked, performance.now()];
+    if (asked?.link !== link || asked.what !== `${epoch} ${version}` || now > asked.at + LOOK_AGAIN_MS) {
+      this.#asked = { link, what: `${epoch} ${version}`, at: now };
+      links.send({ type: "Look", text: withText });
+    }
+    return null;
+  }
+
+  posted(message) {
+    [this.#held, this.#asked] = [noticeOf(message), null];
+  }
+}

@@ -1,0 +1,97 @@
+"""`draftcell notice`"""
+
+import asyncio
+import sys
+import time
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from cyclopts import Parameter
+
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.cli.screen import printable
+from draftcell.editions.current import current_fleet
+from draftcell.errors import UserError
+from draftcell.models.notices import Notice, Posting, checked
+from draftcell.net.admin_client import AdminClient, AdminError, RefusedError
+from draftcell.net.notices import call_board
+from draftcell.settings import Fleet
+from draftcell.textfile import read_text
+
+RETRY_S = 0.3
+
+
+def notice(
+    station: str,
+    text: str | None = None,
+    /,
+    *,
+    file: Path | None = None,
+    tools: Path | None = None,
+    clear: Annotated[bool, Parameter(negative=())] = False,
+    fleet: FleetFile = LOCAL_FLEET,
+    timeout_s: Seconds = 15.0,
+) -> None:
+    """Publish a station's notice and tools in place of the last, or show those that it has.
+
+    Exits with 0 once the notice is saved and phones are being told, and with 1 if some cell was not served in time.
+
+    Examples: `draftcell notice harrow "No trains to Watford until 18:00."`, or
+    `draftcell notice harrow --file notices.txt --tools tools.json --fleet fleet.toml`
+
+    Parameters
+    ----------
+    station
+        A station's name, for all of its cells, or one cell's number.
+    text
+        The notice.
+    file
+        A file that has it.
+    tools
+        A JSON file with a list of tools, as in OpenAI's API. A notice without this has none.
+    clear
+        Take the notice and its tools down.
+    timeout_s
+        How long to wait for a cell that is not being served.
+    """
+    settings = current_fleet(fleet)
+    cells = [cell.id for cell in settings.cells if cell.station_name == station]
+    if not (cells := cells or [cell.id for cell in settings.cells if str(cell.id) == station]):
+        raise UserError(f"{station}: no station has that name, and no cell that number; `draftcell status` lists them")
+    if (text is not None) + bool(file) + clear > 1 or (clear and tools):
+        raise UserError("give only one of TEXT, --file and --clear, and no --tools with --clear")
+    body = None
+    if text is not None or file or tools or clear:
+        text = read_text(file) if file else (text or "").encode(errors="replace").decode()
+        checked(body := msgspec.json.encode(Posting(text, _tools(tools) if tools else [])))
+    sys.exit(asyncio.run(_call(settings, cells, body, time.monotonic() + timeout_s)))
+
+
+def _tools(path: Path) -> list[dict[str, Any]]:
+    try:
+        return msgspec.json.decode(read_text(path), type=list[dict[str, Any]])
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise UserError(f"{path}: must be a JSON list of tools: {error}") from None
+
+
+async def _call(fleet: Fleet, cells: list[int], body: bytes | None, deadline: float) -> int:
+    async def call(cell: int) -> bool:
+        while True:
+            try:
+                found = msgspec.json.decode(await call_board(admin, fleet, cell, body), type=Notice)
+                break
+            except RefusedError:
+                raise
+            except AdminError as error:
+                if time.monotonic() > deadline:
+                    print(f"cell {cell}: {error}", file=sys.stderr)
+                    return False
+                await asyncio.sleep(RETRY_S)
+        names = ", ".join(tool.name for tool in found.tools) or "none"
+        said = f"version {found.version}; tools: {names}" if found.text or found.tools else "no notice"
+        print(printable(f"cell {cell}: {said}" + (f"\n{found.text}" if body is None and found.text else "")))
+        return True
+
+    async with AdminClient(fleet) as admin:
+        return int(not all(await asyncio.gather(*map(call, cells))))

@@ -1,0 +1,139 @@
+"""A cell's notices, while this server is its primary.
+
+Each version is saved as a finished session of no phone, whose prompt is the notice and whose id is its hash. So it is
+replicated, merged and expired as any other. The current one is that of the highest rank, and never expires, since the
+primary keeps touching it. Phones hear of it once it is saved and prefilled.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.json import encode as json
+
+from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
+from draftcell.models import notices
+from draftcell.models.notices import Notice
+from draftcell.models.tools import tool_grammar
+from draftcell.protocol.peer import OPERATOR, Head, Piece
+from draftcell.protocol.phone import Decoding, Finish, Posted, Request, encode
+from draftcell.sessions.erasures import owner
+from draftcell.sessions.session import Session
+
+PREFILL_WITHIN_S = 3.0  # after which phones hear of it anyway
+FRESH_PART = 1 / 3  # of the retention
+
+
+@dataclass
+class Arrival:
+    """A version that is saved, and is being prefilled."""
+
+    notice: Notice
+    done: Callable[[str], object]
+    until: float
+    reading: int = 0  # requests that the verifier has yet to look over
+    texts: list[CachedText] = field(default_factory=list)
+
+
+class Board:
+    """Owns the version that phones are told of, and those on their way to that."""
+
+    def __init__(self, scheduler: CellScheduler, openings: Openings) -> None:
+        self.current = Notice()
+        self.openings = openings
+        self._scheduler = scheduler
+        self._table = scheduler.primary.table
+        self._prefill = scheduler.placement.prefill
+        self._now = 0.0  # at the last tick
+        self._latest: Session | None = None
+        self._stale = True  # another copy may have brought versions
+        self.closed = False
+        self._arrivals: list[Arrival] = []
+
+    def publish(self, saved: str, done: Callable[[str], object]) -> None:
+        """`done` gets the model's objection, or nothing once phones are being told. A lost primary never calls it."""
+        verifier, tools = self._scheduler.verifier, notices.read(saved).tools
+        rules = Decoding(grammar=tool_grammar(tools)) if tools and "grammar" in verifier.obeys else None
+        verifier.vet(Request(saved, 0, 1, decoding=rules), partial(self._save, saved, done))
+
+    def posted(self, with_text: bool) -> bytes:
+        notice = self.current
+        return encode(
+            Posted(notice.version, notice.text if with_text or not notice.text else None, json(notice.tools).decode())
+        )
+
+    def find(self, version: str) -> Notice | None:
+        """A request names it, so it is kept for that request's retries too."""
+        if (session := self._table.get(bytes.fromhex(version))) is None or session.head.phone != OPERATOR:
+            return None
+        self._keep(session)
+        return self.current if version == self.current.version else notices.read(session.head.request.prompt)
+
+    def adopted(self, pieces: list[Piece]) -> None:
+        self._stale |= any(piece.head is not None and piece.head.phone == OPERATOR for piece in pieces)
+
+    def tick(self, now: float) -> None:
+        self._now = now
+        if self._stale or (self._latest and self._table.get(self._latest.id) is not self._latest):
+            self._load()
+        if self._latest is not None:
+            self._keep(self._latest)
+        while self._arrivals and self._ready(self._arrivals[0], now):
+            self._drop(arrival := self._arrivals.pop(0))
+            self.current = arrival.notice
+            arrival.done("")
+
+    def close(self) -> None:
+        self.closed = True
+        while self._arrivals:
+            self._drop(self._arrivals.pop())
+
+    def _load(self) -> None:
+        versions = sorted(self._table.owned_by({owner(OPERATOR)}), key=lambda session: session.rank)
+        self._stale, self._latest, self.current = False, versions[-1] if versions else None, Notice()
+        for session in versions[-VERSIONS_KEPT:]:
+            self.current = notices.read(session.head.request.prompt)
+            self.openings.add(self.current)
+
+    def _keep(self, session: Session) -> None:
+        if self._table.age_s(session.touched) > FRESH_PART * self._scheduler.primary.retention_s:
+            self._scheduler.touch(session)
+
+    def _save(self, saved: str, done: Callable[[str], object], objection: str, seconds: float) -> None:
+        if self.closed:
+            return
+        if objection:
+            done(f"this cell's model cannot take the notice: {objection}")
+            return
+        scheduler, notice, last = self._scheduler, notices.read(saved), self._latest
+        name = bytes.fromhex(notice.version)
+        session = self._latest = self._table.get(name) or self._table.open(name, Head(OPERATOR, Request(saved, 0, 1)))
+        session.finish, session.rank = Finish.LENGTH, scheduler.primary.next_rank(last.rank if last else (0, 0))
+        for each in filter(None, (last, session)):  # the last one's retention runs from now
+            scheduler.touch(each)
+        scheduler.outbox.when_saved(partial(self._arrive, notice, done))
+        scheduler.outbox.flush()
+
+    def _arrive(self, notice: Notice, done: Callable[[str], object]) -> None:
+        self.openings.add(notice)
+        self._arrivals.append(arrival := Arrival(notice, done, self._now + PREFILL_WITHIN_S))
+        for request in self.openings.expected(notice) if self._prefill.needed else ():
+            arrival.reading += 1
+            self._scheduler.verifier.vet(request.laid_out(), partial(self._warm, arrival, request))
+
+    def _warm(self, arrival: Arrival, request: Request, objection: str, seconds: float) -> None:
+        """It waits as a new rider's prompt does, so it takes only the time that running replies can spare."""
+        arrival.reading -= 1
+        if not objection and any(arrival is each for each in self._arrivals):
+            key = b"notice " + bytes.fromhex(notices.version_of(request.text))
+            arrival.texts.append(text := self._prefill.cache.open(key, request))
+            self._prefill.queue.add(text, Rank.NEW, self._now + text.missing() / self._prefill.pace.tokens(1))
+
+    def _ready(self, arrival: Arrival, now: float) -> bool:
+        return now > arrival.until or not (arrival.reading or any(text.missing() for text in arrival.texts))
+
+    def _drop(self, arrival: Arrival) -> None:
+        for text in arrival.texts:
+            self._prefill.close(text, self._now)

@@ -1,0 +1,42 @@
+"""Whether each cell had its notices, and each request began with its own cell's latest."""
+
+from collections import defaultdict
+
+from draftcell.lab.check.events import Ask, Notice
+from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.scenario.spec import Scenario
+
+REPLACED_S = 5.0  # for which a request may still name the one before
+
+
+class Notices:
+    def __init__(self, verdicts: Verdicts, scenario: Scenario, from_s: float) -> None:
+        """A stale notice is held against the run only after `from_s`."""
+        self._verdicts = verdicts
+        self._scenario = scenario
+        self._from_s = from_s
+        self._posted: defaultdict[int, list[Notice]] = defaultdict(list)
+        self._texts: set[str] = set()
+
+    def published(self, notice: Notice) -> None:
+        if len(notice.text.encode()) != self._scenario.notice_bytes or notice.text in self._texts:
+            self._verdicts.broken("bench", notice.t, f"the notice {notice.name} is not new text of the right length")
+        self._texts.add(notice.text)
+        self._posted[notice.cell].append(notice)
+
+    def asked(self, ask: Ask) -> None:
+        for notice in reversed(self._posted[ask.cell]):
+            if notice.name == ask.notice:
+                return
+            if self._from_s < ask.t and notice.t + REPLACED_S <= ask.t:
+                break
+        if self._scenario.notice_bytes or ask.notice:
+            self._verdicts.broken("exact", ask.t, f"phone {ask.phone} did not ask with the notice of cell {ask.cell}")
+
+    def finish(self) -> None:
+        """The last that is due may be too late to count."""
+        scenario = self._scenario
+        due = max(scenario.duration_s // (scenario.notice_every_s or scenario.duration_s), 1)
+        for cell in scenario.cells if scenario.notice_bytes else ():
+            if (count := len(self._posted[cell])) < due:
+                self._verdicts.broken("bench", scenario.duration_s, f"cell {cell} had {count} of its {due:.0f} notices")

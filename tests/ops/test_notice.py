@@ -1,0 +1,64 @@
+"""Publishing notices on real processes, by the command and over HTTP."""
+
+import asyncio
+import json
+
+import aiohttp
+import pytest
+from real_fleet import real_fleet
+
+from draftcell.client import Request
+from draftcell.lab.check.target import target_reply
+from draftcell.settings import CellSettings, ModelSettings
+
+pytestmark = pytest.mark.cluster
+TEXT = "Der Aufzug an Gleis 4 ist außer Betrieb. 🚆\nNo trains to Watford."
+TOOLS = [{"type": "function", "function": {"name": "departures", "parameters": {"type": "object"}}}]
+
+
+async def call(fleet, name, method, body=None, audience="notices", cell=0):
+    url = f"{fleet.settings.admin_url(fleet.settings.server(name))}/cells/{cell}/notice"
+    options = {"json": body, "headers": fleet.credentials.headers(audience, "feed"), "ssl": fleet.tls or True}
+    async with aiohttp.ClientSession() as http, http.request(method, url, **options) as response:
+        return response.status, await response.text()
+
+
+async def answered_from(fleet, text, cell=0):
+    async with fleet.client("ada", cell=cell) as client:
+        notice = await client.notice()
+        tokens = [token async for token in client.ask(Request(notice.spelled + "?", 1, 5))]
+        shown = (await client.notice(text=True)).text
+    return (notice.text, shown, tokens) == (text and None, text, target_reply(1, Request(text + "?", 1, 5)))
+
+
+def test_any_server_takes_a_notice_from_a_token_that_can_do_nothing_else(tmp_path):
+    with real_fleet(tmp_path, secure=True) as fleet:
+        status, said = asyncio.run(call(fleet, "c", "PUT", {"text": TEXT, "tools": TOOLS}))
+        assert (status, json.loads(said)["text"]) == (200, TEXT)
+        assert asyncio.run(call(fleet, "a", "PUT", {"text": "x"}, "metrics"))[0] == 401
+        assert fleet.http("a", "/cells/0/sessions", audience="notices")[0] == 401
+        assert fleet.http("a", "/cells/0/sessions") == (200, "")
+        assert asyncio.run(call(fleet, "b", "GET", cell=9)) == (409, "the fleet has no cell 9\n")
+        status, reason = asyncio.run(call(fleet, "b", "PUT", {"text": "x" * 40_000}))
+        assert status == 409 and "40000 bytes, and may have 32768" in reason
+        fleet.kill("a")
+        assert asyncio.run(answered_from(fleet, TEXT))
+        assert asyncio.run(call(fleet, "b", "GET")) == (200, said)
+        assert asyncio.run(call(fleet, "b", "DELETE"))[0] == 200
+        assert asyncio.run(answered_from(fleet, ""))
+
+
+def test_the_command_reaches_every_cell_of_a_hub_and_its_notice_outlasts_a_power_cut(tmp_path):
+    cells = tuple(CellSettings(id=cell, home="a", station="harrow") for cell in (0, 1))
+    (file := tmp_path / "notice.txt").write_bytes(f"\ufeff{TEXT}\n".replace("\n", "\r\n").encode())
+    with real_fleet(tmp_path, workers={"a": 2}, cells=cells, model=ModelSettings(prefill_token_ms=0.1)) as fleet:
+        assert fleet.run("notice", "harrow", "--file", file).returncode == 0
+        for name in "abc":
+            fleet.kill(name)
+        unserved = fleet.run("notice", 1, "Lost", "--timeout-s", 0.1)
+        assert unserved.returncode == 1 and unserved.stderr.startswith("cell 1: ")
+        for name in "abc":
+            fleet.start(name)
+        assert fleet.run("notice", "harrow", "--timeout-s", 60).stdout.count(TEXT) == 2
+        assert asyncio.run(answered_from(fleet, TEXT, cell=1))
+        assert fleet.run("notice", "watford", "x").returncode == 2

@@ -1,0 +1,39 @@
+"""Staff have seats kept for them, and are prefilled first."""
+
+from simulated import events, fleet
+
+from draftcell.lab.report.report import assess
+from draftcell.lab.sim.cluster import as_events
+
+SLOW = {"max_batch": 4, "fixed_ms": 100}
+CACHED = {"max_batch": 16, "fixed_ms": 20, "prefill_token_ms": 0.5}
+BRIEF = {"reply_tokens": [3, 10]}
+
+
+def judged(sim, for_s):
+    sim.run_for(for_s)
+    scenario = sim.end()
+    report = assess(as_events(sim.history()), scenario, "flow")
+    assert report.held, report.promises
+    return report
+
+
+def test_staff_are_admitted_while_riders_are_refused():
+    staff = {"count": 1, "staff": True, "think_s": [1, 5], **BRIEF}
+    sim = fleet(SLOW, {"count": 150, "join_s": [1, 3], **BRIEF}, staff | {"count": 3}, staff | {"join_s": 20})
+    report = judged(sim, 40)
+    assert report.refused_phones > 100 and not any(phone.refusals for phone in report.phones[150:])
+    assert report.staff_first_token_s.count > 10 and report.staff_first_token_s.max < 2
+
+
+def test_the_first_of_the_staff_to_reach_a_full_cell_gets_the_next_seat():
+    sim = fleet(SLOW, {"count": 150, **BRIEF}, {"count": 1, "staff": True, "join_s": 20, **BRIEF})
+    assert judged(sim, 30).staff_first_token_s.max < 3
+    assert len([row for row in events(sim, "refuse") if row["phone"] == 150]) <= 3
+
+
+def test_staff_pass_a_crowd_that_waits_for_its_prefill():
+    crowd = {"count": 40, "prompt_bytes": 2000, "join_s": [2, 2.5]}
+    sim = fleet(CACHED, crowd, {"count": 2, "staff": True, "prompt_bytes": 2000, "join_s": [4, 5], "questions": 1})
+    report = judged(sim, 25)
+    assert report.first_token_s.p50 > 4 and report.staff_first_token_s.max < 1.5
