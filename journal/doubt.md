@@ -61,8 +61,7 @@ The record of a doubt now says how far its census's copies had got, and in which
 Reading that change found the opposite fault. A census that lacked a server expired every line as soon as a note had got further than its own copies, although the missing server might have served on. That lost an acknowledged reply in the simulator.
 The verdict now waits in the record until that server shows how far it got, or is given up. Meanwhile a phone that vouches can still read a sleeper's copy. Notes on all but one of the record's servers expire everything at once, as before.
 
-By reasoning, three gaps are left. A short copy still passes if a saved request matches it, if two stale copies of it from different lines meet, or if the doubt's first primary dies between its census and its next swap.
-A phone that was shown more then gets an error, and one that asks from the start has the rest made again.
+That left three gaps, which [have since been closed](bugs/short-copy-of-a-removed-cell.md). A short copy still passed if a saved request matches it, if two stale copies of it from different lines meet, or if the doubt's first primary dies between its census and its next swap.
 
 ## How it was checked
 

@@ -35,7 +35,7 @@ About one seed in ten of `chaos --only restores` failed on that design. It is at
 - **That a line which has served the whole retention may close any line in a census.** Two of the first 200 seeds of `restores` served a reply again that their last history had expired, as a disk of another fork returned with its own copy. But that fork may be the later one, with the
   other disks being backups, so closing it could lose fresh text. The checker was changed to follow each fork's own last ack.
 - **That a serving primary can always defend what it has shown.** It does so against a copy whose date was ahead. But a forgotten epoch that is also higher deposes it, and the next recovery ranks above both, so under wrong dates the stale text can still win.
-  That was excused for 12 sessions in 200 seeds of `restores`, where two fleets in five have wrong dates and every engine wavers. The manual states it.
+  That was excused for 12 sessions in 200 seeds of `restores`, where two fleets in five have wrong dates and every engine wavers. The manual states it. With a sound engine it could [shorten a reply](histories-that-never-met.md), until a winner kept the loser's tail.
 - **That the record's term bounds every rank that its primary gives.** Once a primary has ranked a session above a forgotten term, it gives that term to all later ones. A second recovery from blank disks then ranked below them,
   although the store had forgotten nothing more, and a returning disk's text won (seed 20000477). The record now notes such a term as `ranked`. Acks do not wait for that swap, so the fault is still possible until it lands.
 

@@ -45,7 +45,7 @@ These are counts in 200,000 histories.
 | Fewer than two sound disks saved a waiting request | 9,307 | Not without a third disk |
 | An erasure and a request never knew of each other | 3,489 | No; one must win |
 | A short copy passes for whole after a removal | 187 | Yes. The product keeps a note of the dropped copy, which the model lacks. |
-| A copy from a forgotten epoch wins, under wrong dates | 105 | Perhaps; see below |
+| A copy from a forgotten epoch wins, under wrong dates | 105 | Where the texts match, [yes](histories-that-never-met.md), so only those that differ are still excused |
 | An old release used an epoch twice, and its engine gave two texts | 1,127 | No; the folders do not say which was shown |
 | An old erasure, and a copy on unrelated lines that its second does not cover | 533 | Only by ageing one folder by another's clock, which loses text |
 | A waiting rider may keep text whose old erasure was forgotten | 1,067 | Only if a wait never kept a converted session |
@@ -54,7 +54,6 @@ One excuse is not counted: a rider who waits in doubt keeps a matching copy aliv
 
 **Forgotten epochs.** One attempt lets a primary rank its own session above a copy whose rank is past its own epoch. In 36,000 histories with wrong dates, 19 broke a promise with that rule and 19 without.
 In the model, a disk with a higher epoch forces a new recovery, which is above both copies. The product fences by epoch and ranks by date, so there the rule does meet such copies.
-An idea that is not built: shown text is on two disks, and a forgotten term is on one at most, so a census could prefer the term that two disks know. It fails if two disks come back from backups.
 
 ## Mutants that nothing catches
 

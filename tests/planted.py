@@ -31,7 +31,7 @@ ANY_RECORD = [
     (Membership._read, "if record == self.record:", "if record is not None:"),
 ]
 ANY_PRIMARY = [
-    (Standby.receive, "message.epoch > copy.record.epoch", "True"),
+    (Standby._outranked_by, "theirs.epoch > ours.epoch", "True"),
     (Standby.receive, "attempt < self._following", "False"),
     (Standby.receive, "attempt > self._following", "attempt != self._following"),
 ]
@@ -51,7 +51,7 @@ BUGS = {
     "no epoch check at all": [
         *ANY_RECORD,
         *ANY_PRIMARY,
-        (Primary._outdone, "known is None or", "True or"),
+        (Primary.outdone, "known is None or", "True or"),
         (Replica._from_primary, "message.epoch > self.role.epoch", "False"),
     ],
     "a takeover that keeps the epoch": [(claims._claim, "epoch=epoch, ", "")],

@@ -7,7 +7,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A short copy of a removed cell can pass for whole after a doubt](short-copy-of-a-removed-cell.md) | open | reading the code |
 | [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | open | the ninth check of the promises |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | open | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | open | small random hubs in the simulator |
@@ -19,7 +18,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
 | [One process admits more riders than it can serve](one-process-admits-too-many.md) | open | running `hub` with a single worker |
-| [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | partly fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | partly fixed | running `full-heirs` on real processes |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
@@ -213,3 +211,5 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A grammar's time and a quoted prompt were charged to nobody](work-charged-to-nobody.md) | fixed | the review of 0.3.0 |
 | [A reply that was rightly gone got the wrong answer](wrong-answer-to-a-resume-that-cannot-go-on.md) | fixed | `chaos`, seeds 2000344 at 5d965e2 and 3000253 at f9d096f |
 | [Misplaced files shortened replies, and outlasted erasures](misplaced-files.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
+| [A short copy of a removed cell can pass for whole after a doubt](short-copy-of-a-removed-cell.md) | fixed | reading the code |
+| [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |

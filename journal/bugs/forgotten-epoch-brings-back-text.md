@@ -1,6 +1,6 @@
 # A server that returns with a forgotten epoch brings back expired replies
 
-State: partly fixed
+State: fixed; a meeting in a power cut, after the store was restored too, is a [stated limit](../../docs/promises.md#what-no-design-can-promise)
 
 Found by: [the storms](../promise-checks.md#storms-on-the-rules-of-050)
 
@@ -16,14 +16,10 @@ Nothing orders the two older lines, since they had never met.
 
 ## The fix
 
-A serving primary whose line is that old closes the lines that its missing server names, by the usual confirmed write, before it gives way. The recovery then merges those marks. Text that a waiting phone has named is kept, as always.
+A serving primary whose line is that old closes the lines that its rival names, by the usual confirmed write, before it gives way. The recovery then merges those marks. Text that a waiting phone has named is kept, as always.
 Taking the higher epoch and keeping the line was not built, as it would be a fourth way to begin a term.
 
-## What is left
+## What was left
 
-If the server returns during a power cut, no old line is running to meet it, and the replies come back for up to `retention_s`. By reasoning, the same holds if it was a paused primary, whose first write deposes the other.
-
-A reserve that was given up can also return with a forgotten epoch to a cell that does not need it. Its own record, which has the higher epoch, still counts on its copy, so it never drops it, and nobody calls it.
-The text stays on that disk until the cell next takes a census. Wiping a server that was given up, before it starts again, avoids that.
-
-`tests/sim/test_forgotten_epoch.py` shows the fix, the power cut and the reserve.
+That fix missed a server that returned during a power cut, a paused primary, and a server that had been given up and was not needed on its return.
+[Histories that never met](../histories-that-never-met.md) has the rules that followed, and the argument for the limit. `tests/sim/test_forgotten_epoch.py` shows each case.

@@ -20,7 +20,7 @@ A seed's run shifts with every change to the core, so none of those that are ope
 | 20002884 at cbe2446 | A reply expired early | The judge's error. The rider had been erased, but no running server's file, nor the store, had that erasure when she asked. It came back with a dead server, and won, as the manual says. The judge had marked it as known on those servers. |
 | 20003242 at 3583cf9 | An erased rider was served | The judge's error. Both files of erasures and the store were empty. The storm had kept one cell's copy while wiping its folder, and the judge keeps its note of an erasure with the copy. That note belongs with the file; the judge has not been changed yet. |
 | 20002674 at cbe2446, 20003327 at 3583cf9 | Resumes in the fleet `third` were 0.23 and 0.61 s late | Not traced |
-| 20002034 at 3a58298 | A disk still had text two minutes after its last use | [A reserve returned with a forgotten epoch](forgotten-epoch-brings-back-text.md#what-is-left). |
+| 20002034 at 3a58298 | A disk still had text two minutes after its last use | [A reserve returned with a forgotten epoch](forgotten-epoch-brings-back-text.md#what-was-left), which has since been fixed. |
 | 3000060 at e9e9f17 | A resume was 0.18 s late | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md). |
 | 9201351, 9202027 at ffb7edf | The clock was a second or two ahead of the fleet's age | Each recovery begins in a second of its own, which is [paid back later](recoveries-age-sessions.md). These fleets had three in their first 5 s. c6dd04a does the same. Since 7ef7207 a recovery takes no second. |
 | 9202014 at ffb7edf | A wait of 2.08 s | Not traced |

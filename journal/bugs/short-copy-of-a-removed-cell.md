@@ -1,6 +1,6 @@
 # A short copy of a removed cell can pass for whole after a doubt
 
-State: open
+State: fixed
 
 Found by: reading the code, after [the fix for a removal's note](../doubt.md#the-note-of-a-removed-cell)
 
@@ -15,6 +15,20 @@ A phone that was shown more then gets `position_not_saved`, and one that asks fr
 
 A note expires the lines that the doubt began from. A saved request keeps a copy alive whatever its line's mark, a meeting stamps it on a new line, and those lines reach the record only with a swap.
 
-## The test
+## The fix
 
-`test_a_waiting_request_does_not_let_a_removed_cells_short_copy_pass_for_whole` in `tests/sim/test_removed_cells.py` is expected to fail. The other two ways have not been reproduced.
+- Waiting and meeting change a session's stamp, but not its rank. So the record also keeps the doubt's first term, its lines and the verdict. When the doubt ends, a session that nobody has taken since that term expires.
+  Only marks reach every copy, so the primary moves the other sessions to a new line, and closes the doubt's lines. It waits until then because it must have every session that is to stay.
+- No copy comes into step until the record says what the census found, or what a note has shown.
+- A line that no record names, and whose first second never ended, was only a census. A note need not know it.
+
+A tombstone for each session would be exact, and need no comparison of progress. It was not built, since hashes of riders' requests would stay for good on the disks of a removed cell.
+
+## What it costs
+
+A recovery in doubt that finds sessions makes one more swap before it serves. If a short copy was found, the other sessions of that doubt start their retention again.
+While the only note is away, the cell cannot know of the removal. A short copy that is [cleared](../doubt.md#the-rules) and served in that time stays, as after any loss of the other disks.
+
+## The tests
+
+The tests with `outlast` in their names, in `tests/sim/test_removed_cells.py`, show all three ways, and kill the primary at four moments.

@@ -41,7 +41,7 @@ def convert(old, fleet):
 
 def convert_record(record, cell, fleet):
     """Only its epoch and its erasures are kept."""
-    store = Thing(records={0: (record.progress[0], ()), 1: (0, ())}, erasures=frozenset(), unfinished={})
+    store = Thing(records={0: (record.progress[0], ()), 1: (0, ())}, erasures=frozenset(), unfinished={}, lines={})
     store.filters = {} if fleet.broken("record-unread") else convert(record, fleet).filters
     store.told = record.told & {each.id for each in cell.erasures if each.owner in record.erasures}
     return store

@@ -9,6 +9,7 @@ Text that a phone was shown is a debt for R of those, and so is the text that a 
     two       two primaries of one cell can both commit
     erased    text is served by a primary that heard of its erasure, or should have, or is on a disk after exit 0
     mixed     one text has two engines' tokens
+    revived   text is served that a cell has denied for its age, though the store and those disks forgot nothing
     overdue   text is served long after its retention
     starved   in the calm a new rider who can vouch waits at all, or anyone waits over R + 2 for text that the cell has
 
@@ -25,6 +26,7 @@ class Judge:
         self.servers, self.found, self.seen = servers, set(), set()
         self.served, self.busy, self.debts, self.erasures = [0, 0], set(), [], []
         self.knew, self.asked, self.top, self.removed, self.forgot, self.muddled = {}, {}, {}, {}, set(), set()
+        self.buried, self.amnesia = {}, False  # when each session was denied; whether the store has missed a term
         self.old_erasures = []  # from before the upgrade, each with the sessions that it need not reach
 
     def fail(self, kind, key=None):
@@ -57,7 +59,14 @@ class Judge:
             if not now:
                 self.fail("lost", debt.key)
 
+    def bury(self, cell, key, when):
+        waiting = any(each == key for server in self.servers for each, _ in server.folders[cell].waits)
+        if not (self.amnesia or waiting):
+            self.buried[cell, key] = when
+            self.seen.add("a cell in doubt denied a reply for its age")
+
     def spoiled(self, cell, at, given_up=False):
+        self.buried.clear()
         for debt in (debt for debt in self.debts if debt.cell == cell):
             debt.savers = debt.savers and debt.savers - {at}
             if given_up or at not in self.holders(cell, debt.key, debt.text, debt.write):
@@ -95,6 +104,7 @@ class Judge:
             self.debts = [each for each in self.debts if each.key != key] + [debt]
 
     def waited(self, cell, key, text, savers):
+        self.buried.pop((cell, key), None)
         for each in self.old_erasures:
             if each.forgotten and each.owner == key[0] and text:
                 each.spared |= {born for born, whose in each.unknown_to.items() if whose == key}

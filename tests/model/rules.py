@@ -27,6 +27,7 @@ class Fleet:
         self.store = Thing(
             records={0: (0, ()), 1: (0, ())}, erasures=frozenset(), unfinished={}, filters={}, told=frozenset()
         )
+        self.store.lines = {}
         self.judge = Judge(self.servers)
         self.see, self.site, self.dates = self.judge.seen.add, site, dates
 
@@ -114,7 +115,10 @@ class Fleet:
         return own[0] if own else self.now(term)
 
     def choose(self, ours, theirs):
-        """The copy whose request was taken later wins, and then the longer. The winner is taken whole."""
+        """The copy whose request was taken later wins, and then the longer.
+
+        A loser that goes on from the winner's end gives it that tail. The rank then stands for the winner's part alone.
+        """
         if ours.text is None or theirs.text is None:
             return theirs if ours.text is None else ours
         short, long = sorted((theirs, ours), key=lambda row: len(row.text))
@@ -127,7 +131,11 @@ class Fleet:
             return long
         if self.broken("longest") or not (differ or not self.broken("prefix-wins")):
             return long._replace(rank=max(ours.rank, theirs.rank))
-        return max(ours, theirs, key=lambda row: (row.rank, len(row.text)))
+        if differ or short.rank <= long.rank or short.text == long.text or self.broken("prefix-cuts"):
+            return max(ours, theirs, key=lambda row: (row.rank, len(row.text)))
+        part = (short.rank[0], short.rank[1] - 1, len(short.text))
+        self.see("a winner took a tail")
+        return short._replace(text=long.text, rank=max(long.rank, short.rank if short.rank[2:] else part))
 
     def outranks(self, term, ours, theirs):
         """A rank past the primary's own epoch was forgotten. A request that this line has taken came after it."""
@@ -182,7 +190,10 @@ class Fleet:
                     self.see("a returning copy was taken despite its age")
                 ours = ours or theirs
                 if key in self.judge.forgot and self.dates != "right":
-                    self.judge.muddled |= {key for each in (ours, theirs) if not begins(row.text, each.text or ())}
+                    one, other = sorted(((each.engine, *(each.text or ())) for each in (ours, theirs)), key=len)
+                    self.judge.muddled |= set() if begins(other, one) else {key}
+                if row.rank[2:] and key in term.seated:
+                    row = row._replace(rank=(row.rank[0], self.unique()))
                 stamp = self.later(term, ours.stamp, theirs.stamp) if alive else ours.stamp
                 put(term.folder, key, row._replace(stamp=stamp, write=max(ours.write, theirs.write)))
 
@@ -223,6 +234,8 @@ class Fleet:
     def swap(self, term, listed):
         term.listed = tuple(listed)
         self.store.records = self.store.records | {term.cell: (term.epoch, term.listed)}
+        lines = [line for line in term.folder.clocks if term.folder.marks.get(line) != CLOSED]
+        self.store.lines = self.store.lines | {term.cell: () if self.broken("lines-unrecorded") else lines}
         for server in self.servers:
             server.sure[term.cell] = True
 
@@ -252,7 +265,10 @@ class Fleet:
         )
         if self.broken("same-line") and not old:
             term.line = next(reversed(term.folder.clocks), term.line)
-        term.folder.clocks = {term.line: 0} | term.folder.clocks
+        recorded = self.store.lines.get(cell, ()) if store else ()
+        term.folder.clocks = dict.fromkeys((term.line, *recorded), 0) | term.folder.clocks
+        term.inherited = old[0].term.inherited if old else {debt.key for debt in self.judge.debts if debt.cell == cell}
+        self.judge.amnesia |= not store
         term.lead, *seats = [self.seat(term, server) for server in servers]
         lead = term.lead
         if old:
@@ -339,6 +355,10 @@ class Fleet:
         ):
             self.judge.forgot.add(key), self.see("a session taken again in a forgotten epoch")
         old = term.folder.rows.get(key)
+        if replaced:
+            self.judge.buried.pop((term.cell, key), None)
+        elif row.born < self.judge.buried.get((term.cell, key), 0):
+            self.judge.fail("revived")
         order = (
             self.unique()
             if not self.broken("rank-by-replacement")
@@ -386,6 +406,8 @@ class Fleet:
                     row = carried
         if not (why := self.clear(term, key, ask, row)):
             return self.wait(term, key, ask, second)
+        if not row and why == "the line's age" and key in term.inherited and self.write(term):
+            judge.bury(term.cell, key, self.unique())
         if not begins(row and row.text, ask.text):
             return ERROR
         if not row or row.text is None:

@@ -24,6 +24,7 @@ def test_each_rule_is_needed(mutant):
     assert not run([], catch["setup"], script(catch["steps"])).found
 
 
+@pytest.mark.parametrize("dates", ["right", "one in 2099"])
 @pytest.mark.parametrize("hole", HOLES)
-def test_known_holes_are_closed(hole):
-    assert not run([], (4, False, "right", 1), script(HOLES[hole] + "; calm")).found
+def test_known_holes_are_closed(hole, dates):
+    assert not run([], (4, False, dates, 1), script(HOLES[hole] + "; calm")).found

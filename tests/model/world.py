@@ -252,7 +252,7 @@ class World(Fleet):
             self.judge.spoiled(0, server.at), self.judge.spoiled(1, server.at)
 
     def old_store(self, which):
-        self.store = copy(self.backups[which % len(self.backups)][1])
+        self.store, self.judge.amnesia = copy(self.backups[which % len(self.backups)][1]), True
         for server in self.servers:
             server.sure = [False, False]
 
@@ -328,6 +328,7 @@ class World(Fleet):
     def upgrade(self, first=0, dead=None):
         """The fleet stops, and starts on converted folders. The first census goes without a server that is dead."""
         install(self.old, self)
+        self.judge.amnesia = True  # an older release's record names no line
         self.stop(ALL), self.start(ALL), self.stop(0 if dead is None else 1 << self.server(dead).at)
         for cell in 0, 1:
             self.recover(cell, first), self.census(cell, without=True)

@@ -97,6 +97,9 @@ def test_copies_end_as_their_merge(seed, gives, monkeypatch):
     for name in mine.keys() & other:
         pair = mine[name], other[name]
         winner = max(pair, key=lambda each: (each.rank, len(each.tokens)))
+        longer = max(pair, key=lambda each: len(each.tokens))
+        if longer.tokens != winner.tokens and longer.tokens.startswith(winner.tokens):
+            winner = replace(longer, rank=(winner.rank[0], 0, len(winner.tokens) // 4))
         merged[name] = replace(winner, touched=later(pair[0].touched, pair[1].touched, ours.clock))
     exchange(ours, theirs, gives, told=lambda *found: None)
     assert contents(ours) == merged

@@ -64,11 +64,47 @@ def test_a_piece_of_an_unknown_session_needs_its_head():
 
 @pytest.mark.parametrize("differ", [False, True])
 @pytest.mark.parametrize(("rank", "length"), [((5, 2), 9), ((5, 3), 2), ((6, 1), 2), ((6, 1), 5), ((6, 1), LENGTH)])
-def test_the_later_request_wins_whole_and_then_the_longer_text(rank, length, differ):
+def test_the_later_request_wins_and_then_the_longer_text(rank, length, differ):
     loser = replace(piece(0, 0, 5, 1), rank=(5, 2))
     winner = replace(piece(differ, 0, length, 1), session=loser.session, rank=rank, named=b"an erase")
+    with_tail = replace(winner, tokens=loser.tokens, rank=(rank[0], rank[1] - 1, length))
+    for pieces in ([loser, winner], [winner, loser]):
+        assert table_of(pieces).get(loser.session).piece(0) == (winner if differ or length >= 5 else with_tail)
+
+
+def test_a_finished_winner_takes_no_tail():
+    loser, winner = piece(0, 0, 5, 1), replace(piece(0, 0, 2, 1), rank=(1, 1), finish=Finish.END_TOKEN)
     for pieces in ([loser, winner], [winner, loser]):
         assert table_of(pieces).get(loser.session).piece(0) == winner
+
+
+def met_in_pairs(copies, rng):
+    """The text that is left of (rank, text)s."""
+    pieces = [replace(piece(0, 0, 0, 1), rank=rank, tokens=array("I", text).tobytes()) for rank, text in copies]
+    while len(pieces) > 1:
+        [session] = table_of(pieces.pop(rng.randrange(len(pieces))) for _ in range(2)).sessions.values()
+        pieces.append(session.piece(0))
+    return array("I", pieces[0].tokens).tolist()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_tail_beats_what_an_engine_that_wavers_has_shown(seed):
+    rng = random.Random(seed)
+    for _ in range(500):
+        shown, copies = [], []
+        for order in range(1, 5):
+            text = shown + rng.choices([0, 0, 0, 1], k=rng.randrange(7))
+            lengths = rng.choices(range(len(shown), len(text) + 1), k=3)
+            copies += [((1, order), text[:length]) for length in lengths]
+            shown = text[: rng.choice([len(shown), len(shown), *lengths])]
+        assert met_in_pairs(copies, rng)[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_of_one_text_the_longest_copy_is_kept_whatever_the_ranks(seed):
+    rng = random.Random(seed)
+    copies = [((rng.randrange(4), rng.randint(1, 3)), list(range(rng.randrange(9)))) for _ in range(8)]
+    assert met_in_pairs(copies, rng) == max(text for _, text in copies)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -1,4 +1,6 @@
-"""A server returns to a cell in doubt with an epoch that the store and every other disk have forgotten."""
+"""A server returns from a history that every other disk has forgotten, and often the store too."""
+
+from itertools import product
 
 import pytest
 from sim.test_expiry_by_line import holders
@@ -7,32 +9,76 @@ from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
 from simulated import LONG, running
 
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/forgotten-epoch-brings-back-text.md")
+from draftcell.lab.sim.world import BIRTH_DATE_S
 
 
-def forgotten(leaps):
-    history = Doubted()
-    sim, snapshot = history.sim, dict(history.sim.store.values)
+def set_dates(sim, ahead):
+    for machine in sim.machines.values():
+        machine.date_error_s = BIRTH_DATE_S * ahead
+
+
+def leap(history, leaps):
     for _ in range(leaps):
         history.power_cut(away=["s2"])
         history.start("s2")
-        sim.run_for(3)
+        history.sim.run_for(3)
+
+
+def forgotten(leaps, store_too=True):
+    history = Doubted()
+    sim, snapshot = history.sim, dict(history.sim.store.values)
+    leap(history, leaps)
     history.ask(0.5)
     history.stop(*sim.machines)
-    sim.store.restore(snapshot)
+    if store_too:
+        sim.store.restore(snapshot)
     history.power_cut(folders={})
     return history
 
 
-@pytest.mark.parametrize(("leaps", "power_cut"), [(0, False), (2, False), pytest.param(2, True, marks=OPEN)])
-def test_a_reply_that_expired_in_the_doubt_stays_gone(leaps, power_cut):
-    history = forgotten(leaps)
+def expire(history):
     history.sim.run_for(2 * RETENTION_S)
     assert history.request() == "unknown_session"
+
+
+@pytest.mark.parametrize(
+    ("leaps", "store_too", "power_cut"), [(0, True, False), (2, True, False), (0, True, True), (2, False, True)]
+)
+def test_a_reply_that_expired_in_the_doubt_stays_gone(leaps, store_too, power_cut):
+    history = forgotten(leaps, store_too)
+    expire(history)
     history.power_cut(away=()) if power_cut else history.start("s3")
     history.sim.run_for(5)
     assert not history.sim.record(0).unmerged
     assert history.request() == "unknown_session"
+
+
+@pytest.mark.parametrize(("ahead", "given_up"), list(product([False, True], repeat=2)))
+def test_a_paused_primary_of_a_forgotten_epoch_brings_nothing_back(ahead, given_up):
+    history = Doubted()
+    sim, snapshot = history.sim, dict(history.sim.store.values)
+    set_dates(sim, ahead)
+    leap(history, 2)
+    history.ask(0.5)
+    paused = sim.primary()
+    wake, others = sim.faults.inject("pause", paused), sim.machines.keys() - {paused.name}
+    history.stop(*sorted(others))
+    sim.store.restore(snapshot)
+    sim.watch.give_up()
+    sim.watch.forget_epochs([paused])
+    set_dates(sim, False)
+    for name in sorted(others):
+        sim.machines[name].folder.contents = {}
+        history.start(name)
+    sim.run_for(3)
+    if given_up:
+        sim.faults.go_on_without(paused.name)
+    expire(history)
+    wake()
+    sim.run_for(5)
+    assert not sim.record(0).unmerged
+    assert history.request() == "unknown_session"
+    assert holders(sim, LONG) == []
 
 
 def test_a_reply_that_its_rider_still_waits_for_comes_back():
@@ -41,24 +87,84 @@ def test_a_reply_that_its_rider_still_waits_for_comes_back():
     history.ends_by_itself()
 
 
-@OPEN
-def test_a_reserve_that_was_given_up_and_is_not_needed_on_its_return_drops_its_text():
+@pytest.mark.parametrize("doubt_came", ["later", "first"])
+def test_two_histories_that_meet_in_a_power_cut_keep_their_text_for_one_retention(doubt_came):
+    """Either way s3 has a reply, and the store and the other disks have an old doubt that has never heard of it."""
+    if doubt_came == "later":
+        expire(history := forgotten(2))
+    else:
+        history = Doubted()
+        sim, first_store, first_disks = history.sim, dict(history.sim.store.values), history.backups()
+        history.power_cut(folders={})
+        sim.run_for(2 * RETENTION_S)
+        store, disks = dict(sim.store.values), history.backups()
+        history.stop(*sim.machines)
+        sim.store.restore(first_store)
+        sim.watch.give_up()
+        history.power_cut(away=(), folders=first_disks)
+        leap(history, 2)
+        history.ask(0.5)
+        history.stop(*sim.machines)
+        sim.store.restore(store)
+        for name in ("s0", "s1", "s2"):
+            sim.machines[name].folder.contents = disks[name]
+    history.power_cut(away=())
+    history.sim.run_for(RETENTION_S - 3)
+    history.assert_kept()
+    history.sim.run_for(6)
+    assert holders(history.sim, LONG) == []
+
+
+@pytest.mark.parametrize("was", ["the reserve", "a standby"])
+def test_a_server_that_was_given_up_and_is_not_needed_on_its_return_drops_its_text(was):
     sim = running(1, servers=4, standbys=1, retention_s=RETENTION_S)
     starts = [sim.faults.kill(sim.machines["s0"])]
     for _ in range(2):
         power_cut(sim)
     sim.run_until(lambda: sim.record(0).reserve == sim.machines["s3"].member, 5, "s3 to be the reserve")
+    starts += [sim.faults.kill(sim.machines["s2"])] if was == "a standby" else []
+    sim.run_until(lambda: was == "the reserve" or "s3" in sim.record(0).names, 5, "s3 to be listed")
     answer_to(sim, LONG, vouch=True)
-    *starts, returns = *starts, *(sim.faults.kill(sim.machines[name]) for name in ("s1", "s2", "s3"))
+    starts += [sim.faults.kill(each) for each in sim.machines.values() if each.process.alive]
     sim.store.restore({})
     sim.watch.give_up()
     sim.watch.forget_epochs([sim.machines["s3"]])
-    for machine, start in zip(sim.machines.values(), starts, strict=False):
-        machine.folder.contents = {}
+    for name in ("s0", "s1", "s2"):
+        sim.machines[name].folder.contents = {}
+    *starts, returns = starts
+    for start in starts:
         start()
     sim.run_for(0.7)
     sim.faults.go_on_without("s3")
     sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 8, "the cell to be founded again")
     returns()
-    sim.run_for(3 * RETENTION_S)
+    sim.run_for(RETENTION_S - 1)
+    assert holders(sim, LONG) == ["s3"]
+    sim.run_for(2 * RETENTION_S + 1)
     assert holders(sim, LONG) == []
+
+
+def test_what_a_paused_primary_serves_on_waking_outlasts_a_history_that_closed_its_line():
+    history = Doubted()
+    sim, first_store, first_disks = history.sim, dict(history.sim.store.values), history.backups()
+    wake, others = sim.faults.inject("pause", sim.machines["s0"]), ("s1", "s2", "s3")
+    history.stop(*others)
+    history.start(*others)
+    sim.run_for(2 * RETENTION_S)
+    closing = history.backups()["s1"]
+    history.stop(*others)
+    sim.store.restore(first_store)
+    sim.watch.give_up()
+    sim.watch.forget_epochs([sim.machines[name] for name in others])
+    for name in others:
+        sim.machines[name].folder.contents = first_disks[name]
+    sim.run_for(2)
+    wake()
+    history.start(*others)
+    history.served()
+    assert sim.record(0).epoch == 1
+    history.ask(0.5)
+    history.stop(*sim.machines)
+    sim.machines["s1"].folder.contents = closing
+    history.power_cut(away=())
+    history.assert_kept()

@@ -6,6 +6,8 @@ from sim.test_expiry_by_line import ask_and_leave, backups, holders, resumable
 from simulated import Probe, running
 
 from draftcell.protocol import phone as wire
+from draftcell.replication.primary import Primary
+from draftcell.sessions.lines import line_of
 
 LONG = wire.Request("All the stops, please", seed=5, max_tokens=900)
 
@@ -261,20 +263,77 @@ def test_a_short_copy_expires_once_the_missing_server_has_no_better_or_is_given_
     assert answer_to(sim, LONG) == "unknown_session"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/short-copy-of-a-removed-cell.md")
-def test_a_waiting_request_does_not_let_a_removed_cells_short_copy_pass_for_whole():
-    sim = running(1, 1, servers=4, retention_s=15)
+def put_back_without_its_note(two_lines=False):
+    """s2 slept with a short copy, and s1 may have one from an earlier line. Returns what starts s0, with the note."""
+    sim, old = running(1, 1, servers=4, retention_s=15), {}
+    if two_lines:
+        (probe := Probe(sim)).ask(LONG)
+        sim.run_for(0.5)
+        probe.link.close()
+        old = sim.machines["s1"].folder.copy()
+        power_cut(sim)
+        sim.run_until(sim.whole, 5, "the cell to be whole")
     fleet, wake = sim.fleet, shown_without(sim, "s2")
     sim.reload(without_the_cell(fleet))
     sim.run_for(20)
     start = sim.faults.kill(sim.machines["s0"])
-    for name in ("s1", "s3"):
-        sim.faults.inject("wipe", sim.machines[name])()
+    sim.faults.restore(sim.machines["s1"], old)()
+    sim.faults.inject("wipe", sim.machines["s3"])()
+    sim.watch.give_up()  # in the other cell
     sim.reload(fleet)
     wake()
-    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
-    Probe(sim).resume(LONG, 1)
-    sim.run_for(1)
-    start()
+    return sim, start
+
+
+def assert_gone_after_the_doubt(sim):
     sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 4, "the doubt to end")
     assert answer_to(sim, LONG) == "unknown_session"
+    assert holders(sim, LONG) == []
+
+
+@pytest.mark.parametrize("power_fails", [False, True])
+@pytest.mark.parametrize("kept_by", ["a request", "a request for longer than the retention", "two lines"])
+def test_a_short_copy_that_took_a_new_stamp_in_the_doubt_does_not_outlast_it(kept_by, power_fails):
+    (sim, start), since = put_back_without_its_note(kept_by == "two lines"), replace(LONG, prompt="And now?")
+    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+    for _ in range({"a request": 1, "two lines": 0}.get(kept_by, 20)):
+        for position in (1, 899):  # the second keeps the line's age from clearing it
+            Probe(sim).resume(LONG, position)
+            sim.run_for(0.5)
+    assert answer_to(sim, since, vouch=True) is True
+    assert "s2" in holders(sim, LONG)
+    start()
+    if power_fails:
+        power_cut(sim)
+    assert_gone_after_the_doubt(sim)
+    assert answer_to(sim, since) is True
+
+
+MOMENTS = {
+    "two copies have met": lambda primary: primary.table.line in map(line_of, primary.table.stamps()),
+    "its census is over": lambda primary: primary.doubt.found,
+    "it is in step": lambda primary: primary._copy.in_step_epoch == primary.epoch,
+    "it has met the note": lambda primary: primary.doubt.found and primary.doubt.found.short,
+}
+
+
+@pytest.mark.parametrize(
+    ("moment", "two_lines"), [(moment, True) for moment in MOMENTS] + [("its census is over", False)]
+)
+def test_a_short_copy_does_not_outlast_a_doubt_whose_primary_dies(moment, two_lines):
+    sim, start = put_back_without_its_note(two_lines)
+    if late := moment == "it has met the note":
+        sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+        start()
+
+    def leader():
+        roles = ((each, each.node.cells[0].replica.role) for each in sim.machines.values() if each.process.alive)
+        return next((each for each, role in roles if isinstance(role, Primary) and MOMENTS[moment](role)), None)
+
+    sim.run_until(leader, 8, moment, step_s=0.0001)
+    heal = sim.faults.cut_from_records(leader())
+    sim.run_for(0.1)
+    heal()
+    power_cut(sim)
+    late or start()
+    assert_gone_after_the_doubt(sim)

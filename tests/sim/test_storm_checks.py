@@ -14,7 +14,7 @@ from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.operations import retire
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol.peer import Head, Piece, encode
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Finish, Request
 from draftcell.replication.claims import Poll
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.session_log import SessionLog
@@ -53,13 +53,15 @@ def test_tokens_that_a_deposed_primary_made_alone_do_not_pass_for_the_last_copy(
     assert custody.needed(others[1], {}) == {0}
 
 
-def test_a_disk_no_longer_counts_for_tokens_that_a_later_rank_has_cut_off():
+@pytest.mark.parametrize(("finish", "kept"), [(Finish.END_TOKEN, 5), (Finish.NOT_YET, 9)])
+def test_a_disk_no_longer_counts_for_tokens_that_a_later_rank_has_cut_off(finish, kept):
     head, contents = Head("phone", Request("Which platform?", 1, 10)), CellContents()
     pieces = (
-        Piece(b"id", 0, 0, bytes(4 * length), 0, head, rank=(term, 1)) for term, length in [(1, 9), (2, 5), (2, 3)]
+        Piece(b"id", 0, 0, bytes(4 * length), finish * (length == 5), head, rank=(term, 1))
+        for term, length in [(1, 9), (2, 5), (2, 3)]
     )
     contents.logs = [list(map(encode, pieces))]
-    assert texts_in(contents) == {b"id": [0] * 5}
+    assert texts_in(contents) == {b"id": [0] * kept}
 
 
 def test_a_primary_that_lacks_an_acknowledged_token_is_caught_though_no_phone_asks_for_it():

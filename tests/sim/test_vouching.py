@@ -298,6 +298,45 @@ def a_primary_that_was_left_out_returns_with_the_higher_epoch():
     assert history.request(0) == "served"
 
 
+def a_primary_that_was_left_out_wakes_in_a_power_cut_with_another_text():
+    history = Doubted()
+    sim, records, others = history.sim, dict(history.sim.store.values), ("s1", "s2", "s3")
+    for _ in range(2):
+        history.power_cut()
+    history.start("s3")
+    sim.run_for(3)
+    history.ask(2)
+    stale, history.text, wake = history.text, [], sim.faults.pause(sim.primary())
+    history.stop(*others)
+    for name in others:
+        sim.machines[name].folder.contents = {}
+    sim.store.restore(records)
+    sim.watch.give_up()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    history.start(*others)
+    sim.run_for(3)
+    assert history.request(vouch=True) == "served"
+    history.ask(1)
+    assert stale[: len(history.text)] != history.text
+    history.stop(*others)
+    wake()
+    history.start(*others)
+    sim.run_for(6)
+    history.assert_kept()
+
+
+def a_rider_waits_beside_a_tail_that_she_was_never_shown():
+    history = Doubted()
+    history.ask(0.5)
+    history.die_with_a_tail()
+    tail = history.backups()["s0"]
+    history.ask(1)
+    history.power_cut(folders={"s0": tail})
+    assert history.primary().table.get(SESSION).tokens.tolist() != history.text
+    assert history.request() == "wait"
+    history.ends_by_itself()
+
+
 def the_answer_to_a_move_reaches_a_later_term():
     history, answers, receive = Doubted(cells=2), [], Cell.receive
 
@@ -346,7 +385,10 @@ CUT = "session.tokens, session.hashed = session.tokens[: resume.position], (0, 0
 MUTANTS = {
     "no-doubt": (old_disks, (Primary.filled, "self.census.left_out", "()")),
     "unmatched": (old_disks, (Doubt.allows, "matches and ", "")),
-    "wait-takes-epoch": (old_disks, (SessionManager._hold, HOLD, f"{HOLD}; {COPY} and {RERANK}")),
+    "wait-takes-epoch": (
+        a_rider_waits_beside_a_tail_that_she_was_never_shown,
+        (SessionManager._hold, HOLD, f"{HOLD}; {COPY} and {RERANK}"),
+    ),
     "census-unmerged": (
         a_census_ends_no_doubt_until_a_later_write_is_confirmed,
         (Doubt.tick, " and self._primary.census.taken_at > self.returned_at", ""),
@@ -405,6 +447,12 @@ MUTANTS = {
     "wait-before-fetch": (a_move_into_doubt, (Departures.answer, "fetch.doubting or ", "")),
     "left-out-leads": (
         a_primary_that_was_left_out_returns_with_the_higher_epoch,
+        (peer.Record.went_on_without, "return ", "return False and "),
+        (Standby._outranked_by, "strange = ", "strange = False and "),
+        (Primary._backed, "return ", "return True or "),
+    ),
+    "left-out-wins": (
+        a_primary_that_was_left_out_wakes_in_a_power_cut_with_another_text,
         (peer.Record.went_on_without, "return ", "return False and "),
     ),
     "move-relayed": (the_answer_to_a_move_reaches_a_later_term, (Migrations.__init__, "epoch << 32", "")),

@@ -2,8 +2,10 @@
 
 # ruff: noqa: RUF012 (msgspec copies an empty default for each message)
 
+from typing import Annotated
+
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import AboutLending
@@ -17,7 +19,8 @@ OPERATOR = ""  # which no phone can be named. Its sessions are a cell's notices 
 
 Lines = dict[Line, tuple[Second, Second]]  # each line's clock and mark (`sessions.lines`)
 Progress = tuple[Count, Serial]  # an epoch, and a write of its primary
-Rank = tuple[Term, Term]  # the term in which a phone's request was last taken, and its place among that term's
+# The term in which a phone's request was last taken, and its place among that term's. See `Version.as_prefix`.
+Rank = Annotated[tuple[Term, ...], Meta(min_length=2, max_length=3)]
 
 
 class Member(Struct, array_like=True, frozen=True, gc=False):
@@ -34,6 +37,9 @@ class Found(Struct, array_like=True, frozen=True, gc=False):
     lines: tuple[Line, ...]  # in which its sessions were last served
     without: tuple[str, ...] = ()
     dropped: Progress | None = None  # of a copy that got further, so the sessions expire unless the missing one did too
+    term: Term = 0  # each session that has been taken since is ranked past this
+    since: tuple[Line, ...] = ()  # the lines that have run since
+    short: bool = False  # the other sessions may be, so they must not outlast the doubt
 
 
 class Record(Struct, frozen=True, gc=False):
@@ -50,6 +56,7 @@ class Record(Struct, frozen=True, gc=False):
     dated: Dated = 0  # the date of the last founding or recovery, in microseconds, or more if a known term was higher
     ranked: Term = 0  # a term past its own that a primary has ranked sessions in, which only wrong dates bring about
     found: Found | None = None  # when its doubt began, in case a missing server has the note of a `Removal`
+    open_lines: tuple[Line, ...] = ()  # so that a primary whose disks lack one still closes it
 
     @property
     def term(self) -> int:
@@ -126,6 +133,12 @@ class Version(Struct, array_like=True, frozen=True, gc=False):
         So the copy with the later request agrees with all that was shown, even if it is the shorter.
         """
         return (self.rank, self.length, self.text_hash) > (other.rank, other.length, other.text_hash)
+
+    @property
+    def as_prefix(self) -> Rank:
+        """Its rank once it has taken a loser's tail: above each earlier request's, and then by its own length."""
+        term, order, *length = self.rank
+        return self.rank if length else (term, max(order - 1, 0), self.length)
 
 
 class Wait(Struct, array_like=True, frozen=True, gc=False):
@@ -267,6 +280,7 @@ class Decline(Step):
     """The standby has lost the thread, or follows the later primary that `known` names."""
 
     known: Record | None
+    lines: Lines = {}
 
 
 class Handover(Step):

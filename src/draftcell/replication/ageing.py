@@ -3,7 +3,7 @@
 Each of those that can expire a session waits for a write to be confirmed, so a deposed primary expires nothing.
 """
 
-from functools import partial
+from collections.abc import Callable, Collection, Iterable
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.sessions import lines
+from draftcell.sessions.session import Session
 from draftcell.sessions.waits import standing
 
 if TYPE_CHECKING:
@@ -55,16 +56,37 @@ class Ageing:
         self._take(theirs)
         self.close_others()
 
+    def hear_of(self, theirs: Iterable[int]) -> None:
+        """Those lines exist, so they age and close with the rest."""
+        if strange := {line: lines.UNKNOWN for line in theirs if line not in self._table.lines}:
+            self.meet(strange, {})
+
     def close_others(self) -> None:
         table = self._table
         if not self.closing and (closed := lines.closing(table.lines, table.clock, self._primary.retention_s)):
-            self.closing = True
-            self._primary.write([], partial(self._close, closed))
+            self._close(closed)
+
+    def expire(self, among: Collection[int], doomed: Callable[[Session], bool]) -> bool:
+        """Only marks reach every copy, so those lines are closed once the others have left. False if none is doomed."""
+
+        def there(session: Session) -> bool:
+            return lines.line_of(session.touched) in among
+
+        if not any(there(session) and doomed(session) for sessions in self._table.walk() for session in sessions):
+            return False
+        self._move_on(lambda session: there(session) and not doomed(session))
+        self._close(dict.fromkeys(among, (0, lines.CLOSED)))
+        return True
 
     def _close(self, closed: Lines) -> None:
-        self._take(closed)
-        self.closing = False
-        self.close_others()
+        def confirmed() -> None:
+            if self._table.line == line:  # or else its age no longer counts
+                self._take(closed)
+            self.closing = False
+            self.close_others()
+
+        self.closing, line = True, self._table.line
+        self._primary.write([], confirmed)
 
     def _take(self, news: Lines) -> None:
         """A write's marks apply before its pieces, so a session that was touched in time is written first."""
@@ -78,12 +100,17 @@ class Ageing:
 
     def _restamp(self) -> None:
         """Another history has closed this line. It knew nothing of what was served here since, so all of that stays."""
-        primary, table = self._primary, self._table
+        table = self._table
         self._context.log("met a copy from a history that had closed this line, so every session's age starts again")
+        self._move_on(lambda session: session.touched != table.clock)
+        table.meet_waits({replace(wait, line=table.line): 0 for wait in standing(table.waits)})
+
+    def _move_on(self, moves: Callable[[Session], bool]) -> None:
+        """Begin a line, and stamp those sessions in it."""
+        primary, table = self._primary, self._table
         primary.occupant.flush()
         primary.begin_line()
-        table.meet_waits({replace(wait, line=table.line): 0 for wait in standing(table.waits)})
         for sessions in table.walk():
-            moving = [session for session in sessions if session.touched != table.clock]
+            moving = list(filter(moves, sessions))
             for at in range(0, len(moving), CHUNK_SESSIONS):
                 primary.write([table.touch(session) for session in moving[at : at + CHUNK_SESSIONS]])

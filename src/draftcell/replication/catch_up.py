@@ -179,7 +179,7 @@ class CatchUp:
             if session_id in self._unjoined or (theirs and not ours):
                 self._unjoined.discard(session_id)
                 fill.wanted.append((session_id, 0))
-            elif theirs and ours and _has_news(theirs, ours, table.clock):
+            elif theirs and ours and (theirs.length > ours.length or _has_news(theirs, ours, table.clock)):
                 fill.wanted.append((session_id, min(theirs.length, ours.length)))
             if self.gives and session and ours and (not theirs or _has_news(ours, theirs, table.clock)):
                 joins = theirs is not None and session.begins_with(theirs.length, theirs.text_hash)

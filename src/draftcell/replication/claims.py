@@ -56,15 +56,18 @@ class Poll:
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
 
     @property
+    def records(self) -> list[Record]:
+        return list(filter(None, (self.stored, *(witness.known for witness in self.answers.values()))))
+
+    @property
     def record(self) -> Record | None:
         """The newest that anyone has seen, in case the store was rolled back."""
-        return newest_of(self.stored, *(witness.known for witness in self.answers.values()))
+        return newest_of(*self.records)
 
     @property
     def dated(self) -> int:
         """For a founding or a recovery: above every term that anyone remembers, and no earlier than the date."""
-        records = filter(None, (self.stored, *(witness.known for witness in self.answers.values())))
-        return max(0, int(self.date_s * 1e6), *(max(record.term, record.ranked) for record in records))
+        return max(0, int(self.date_s * 1e6), *(max(record.term, record.ranked) for record in self.records))
 
     @property
     def former(self) -> tuple[str, ...]:
@@ -231,7 +234,8 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)
     recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1, dated=poll.dated)
-    recovery = replace(recovery, found=record.found)
+    lines = sorted({line for each in poll.records for line in each.open_lines})
+    recovery = replace(recovery, found=record.found, open_lines=tuple(lines))
     reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
     return _claim(poll, recovery, reason, tuple(poll.silent(others)), tuple(poll.awaited))
 

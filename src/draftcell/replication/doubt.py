@@ -10,6 +10,7 @@ leaves open is each session's text. A session is therefore served only once it i
 Any other request is saved (`sessions.waits`) and told to wait. It leaves its session's rank and stamp as they were.
 The record names the missing server, so takeovers inherit the doubt. A full census ends it.
 The record also says what the doubt began from, since the missing server may know that those copies are short.
+Stamps change while a session waits, so in the end it is their ranks that tell them from what has been served since.
 """
 
 from math import inf
@@ -18,7 +19,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Found, Lines, Piece, PreVote, Progress, Record, Removal, Wait, Witness
+from draftcell.protocol.peer import Found, Piece, PreVote, Progress, Record, Removal, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.inheritance import run_out
@@ -46,7 +47,7 @@ class Doubt:
         self._primary = primary
         self._table = primary.table
         self._asked_at = self._heard_at = -inf
-        self._ending = self._ran_out = self._lines_met = False
+        self._ending = self._ran_out = False
         self._waiting: dict[bytes, float] = {}  # by session: when it was last told to
 
     @property
@@ -65,35 +66,48 @@ class Doubt:
 
     def counted(self, left_out: tuple[str, ...], found: Found | None) -> None:
         """The term's first census is over. What an earlier one found still counts if it lacked the same server."""
-        earlier, served = self.found, set(map(lines.line_of, self._table.stamps()))
-        suspect = [found] if found else []
-        if earlier and earlier.without == left_out and (earlier.dropped or served.intersection(earlier.lines)):
-            suspect.append(earlier)
-        elif earlier and earlier.dropped:  # and no copy that got as far has come
-            self._run_out(earlier)
-        self.found = min(suspect, key=lambda each: (not each.dropped, each.progress), default=None)
-        self.missing, self._ran_out = left_out, False
+        if self.found and self.found.dropped and self.found.without != left_out:  # no copy that got as far has come
+            self._run_out(self.found)
+        suspect = [each for each in (self.found, found) if each and (each.short or each.without == left_out)]
+        if found := min(suspect, key=lambda each: (not each.short, not each.dropped, each.progress), default=None):
+            since = {*found.since, self._table.line}.intersection(lines.still_open(self._table.lines))
+            found = replace(found, since=tuple(sorted(since)))
+        self.missing, self.found, self._ran_out = left_out, found, False
+
+    @property
+    def recorded(self) -> bool:
+        """Until it is, no copy may come into step. It would forget its note, and how far it had got."""
+        return self.found in (None, self._primary.membership.record.found)
 
     def met(self, name: str, reached: Progress | None, note: Removal | None) -> None:
         """How far that server's copy has got, if it is whole, or else its note of one that was dropped."""
         if (found := self.found) is None:
             return
         if found.dropped is None:
-            if note and note.passed(found):
-                self._run_out(found)
+            short = note is not None and note.passed(found)
+        else:
+            short = name in found.without and not (reached and reached >= found.dropped)
+        if short or found.short:
+            self._run_out(found)
         elif name in found.without:
-            if reached and reached >= found.dropped:
-                self.found = None
-            else:
-                self._run_out(found)
+            self.found = None
 
     def _run_out(self, found: Found) -> None:
         """Those copies may be short. What has been served since is stamped in a later line, and stays."""
+        self.found = replace(found, short=True)
         if not self._ran_out:
             self._ran_out, table = True, self._table
             self._context.log("the cell was out of the fleet file for too long, so sessions from before that expire")
             earlier = {line: each for line, each in table.lines.items() if line in found.lines and line != table.line}
             self._primary.ageing.meet(run_out(earlier), {})
+
+    def drop_short(self) -> None:
+        """Some may have been stamped since. They go once this copy has all that was served since, and must stay."""
+        found, ageing = self.found, self._primary.ageing
+        if not found or self.missing or ageing.closing:
+            return
+        if not (found.short and ageing.expire(found.since, lambda session: session.rank[0] <= found.term)):
+            self.found = None
 
     def sure(self, phone: str, name: bytes, copy: Session | None) -> bool:
         """Whether that copy, or the lack of one, is known to be all that the phone was shown of the session.
@@ -167,21 +181,10 @@ class Doubt:
             if witness.known is None and name not in (*self._context.candidates, *self._context.former()):
                 self._primary.census.without |= {name}  # a founding lacked only its word that it has no copy
 
-    def closes_first(self, name: str, theirs: Lines | None) -> bool:
-        """Whether to put off giving way to a server that knows a later epoch, until its lines are closed.
-
-        The missing one may have kept a forgotten epoch. Its text has expired, which the next line could not know.
-        """
-        if name not in self.missing or self.left_s:
-            return False
-        if theirs is not None and not self._lines_met:
-            self._lines_met = True
-            self._primary.ageing.meet(dict.fromkeys(theirs, lines.UNKNOWN), {})
-        return not self._lines_met or self._primary.ageing.closing
-
     def _end(self) -> None:
         self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} has answered")
-        self.missing, self.found, self._waiting = (), None, {}
+        self.missing, self._waiting = (), {}
+        self.drop_short()
         self.void_waits()
 
     def void_waits(self) -> None:

@@ -10,6 +10,7 @@ from draftcell.replication.claims import Claim, Poll, decide, electors, newest_o
 from draftcell.replication.context import Context
 from draftcell.replication.enquiry import Enquiry
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.sessions.lines import line_of
 
 NO_STORE = "the record store does not answer"
 
@@ -33,6 +34,7 @@ class Election:
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._unanswered_at: dict[str, float] = {}  # when each server was first asked since its last answer
         self._met_at: dict[Member, float] = {}  # when each process first answered
+        self._watched: dict[int, tuple[int, float]] = {}  # by line: the first clock that its primary told, and when
         self._log_at: dict[str, float] = {}  # by reason
         self._enquiry = Enquiry(context)
         self._current = False  # `stored` is from the latest read
@@ -50,11 +52,19 @@ class Election:
         elif self.spare_since is None:
             self._decide(now)
 
-    def unneeded(self, now: float) -> bool:
-        """The record does not count on this server's copy, by a read that is still current."""
-        record, current = newest_of(self.newest, self._context.copy.record), self._current and not self._busy
-        counted = record is not None and self._context.me.name in record.holders
-        return current and now < self._poll_at and self.spare_since is not None and not counted
+    def unneeded_s(self, sender: Member, theirs: Witness, now: float) -> float | None:
+        """For how long the record has not counted on this server's copy, by a read that is still current.
+
+        One that does may be of a forgotten epoch. It is, once the stored one's primary is seen to serve the retention.
+        """
+        context, stored = self._context, self.stored
+        record, current = newest_of(self.newest, context.copy.record), self._current and not self._busy
+        if record is None or context.me.name not in record.holders:
+            return now - self.spare_since if current and now < self._poll_at and self.spare_since is not None else None
+        if stored is None or sender != stored.primary or theirs.known != stored or context.me.name in stored.holders:
+            return None
+        clock, since = self._watched.setdefault(line_of(theirs.clock), (theirs.clock, now))
+        return now - since if min(theirs.clock - clock, now - since) > context.copy.retention_s else None
 
     def poll_by(self, when: float) -> None:
         self._poll_at = min(self._poll_at, when)
@@ -83,7 +93,8 @@ class Election:
             self.waiting_for, self.awaited = "", []
             self._poll_at = now + PROMISED_RESUME_S
             if newest is not None and (context.copy.table or context.former()):  # its clock tells what has expired
-                context.send(newest.primary.name, PreVote(context.cell, 0))
+                for name in dict.fromkeys(each.primary.name for each in (newest, record or newest)):
+                    context.send(name, PreVote(context.cell, 0))
             return
         if self.spare_since is not None:
             self.spare_since, self._began_at = None, now

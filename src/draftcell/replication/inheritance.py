@@ -12,6 +12,8 @@ A census that left a server out cannot tell that no copy got as far, so it leave
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from draftcell.protocol.peer import Found, Holdings, Lines, Member, Record, Removal
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
@@ -37,6 +39,7 @@ class Inheritance:
         copy = context.copy
         self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
         self._dropped: dict[str, Removal] = {context.me.name: copy.removed} if copy.removed else {}
+        self._stamps = copy.table.stamps()  # as the copies had them, since two that meet may take a new one
         self._begin_line = begin_line
         # Only a process that has followed a line can know how far its clock has run.
         self._new_line = not (self._listed and copy.in_step_epoch) or record.version == FOUNDING
@@ -50,6 +53,7 @@ class Inheritance:
 
     def merged(self, member: Member, theirs: Holdings) -> None:
         self._merged.add(member.name)
+        self._stamps.update(theirs.stamps)
         self._vouched |= self._listed and theirs.whole and member in self._record.backers
         if theirs.removed:
             self._dropped.setdefault(member.name, theirs.removed)
@@ -71,21 +75,25 @@ class Inheritance:
         return self.complete
 
     def _removed(self, left_out: tuple[str, ...]) -> bool:
-        """A dropped copy says nothing if sessions were served in a line that it did not know."""
+        """A dropped copy says nothing if sessions were served in a line that it did not know.
+
+        A line that no record names, and whose first second never ended, has only what a census stamped in it.
+        """
         table = self._context.copy.table
-        served = set(map(lines.line_of, table.stamps())) - ({table.line} if self._new_line else set())
-        found, notes = Found(self._furthest, tuple(sorted(served)), left_out), self._dropped
+        stamps, record, notes = table.stamps() | self._stamps, self._record, self._dropped
+        stamped = set(map(lines.line_of, stamps))
+        served = stamped & {*record.open_lines, *map(lines.line_of, filter(lines.second_of, stamps))}
+        found = Found(self._furthest, tuple(sorted(served)), left_out, None, record.term - 1, tuple(stamped - served))
         further = [note.progress for note in notes.values() if note.passed(found) and not self._vouched]
         epoch, _ = max([self._furthest, *further])
         last = {name for name, note in notes.items() if note.knew(found) and note.progress[0] == epoch}
-        if (further and not left_out) or (last and len(set(self._record.holders) - last) < 2):
+        if (further and not left_out) or (last and len(set(record.holders) - last) < 2):
             self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
             table.meet(run_out(table.lines))
             return True
         if further:
-            unclosed = tuple(line for line, (_, mark) in table.lines.items() if mark != lines.CLOSED)
-            self.found = Found(self._furthest, unclosed, left_out, max(further))
-        elif served and left_out and not self._vouched:
+            self.found = replace(found, lines=lines.still_open(table.lines), dropped=max(further))
+        elif table and left_out and not self._vouched:
             self.found = found
         return bool(further)
 

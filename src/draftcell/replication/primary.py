@@ -90,6 +90,7 @@ class Primary:
         self.occupant = serve(self)
         for waits in claim.waits:
             self.table.meet_waits(waits)
+        self.ageing.hear_of(record.open_lines)
         for theirs in claim.lines:  # or two stale copies could meet, and count as fresh, before a third expires both
             self.ageing.meet(theirs, {})
         self.doubt.met(context.me.name, copy.progress if copy.whole else None, copy.removed)
@@ -111,8 +112,8 @@ class Primary:
 
     def next_rank(self, above: Rank = (0, 0)) -> Rank:
         """For a session whose phone's request is taken now. Only under wrong dates is `above` past this term."""
-        term, order = max(self._rank, above)
-        self._rank = term, order + 1
+        term, order, *prefix = max(self._rank, above)
+        self._rank = term, order + 1 + len(prefix)
         return self._rank
 
     def begin_line(self) -> None:
@@ -127,6 +128,10 @@ class Primary:
 
     def serving(self, now: float) -> bool:
         return now - self.fresh_at < FRESH_S + self.round_trip_s
+
+    def _backed(self) -> bool:
+        """By a process that it listed. Without one, another history may have come and gone while this one slept."""
+        return any(each and each.confirming for each in map(self.in_sync.of, self.membership.record.standbys))
 
     def waiting_for(self, in_step: list[str]) -> str:
         """Why it does not serve."""
@@ -198,7 +203,11 @@ class Primary:
         inheritance = self._inheritance
         if inheritance.complete:
             moments = self._blocked_at(now - LATE_S - self.round_trip_s), self.doubt.returned_at
+            taken_at = self.census.taken_at
             self.census.want(max((moment for moment in moments if moment is not None), default=None), now)
+            if self.census.taken_at > taken_at and not self._backed():  # as a recovery does
+                self.begin_line()
+                self.occupant.touch_seated(self.table.clock)
             self.doubt.tick(now)
         else:
             after = inheritance.began_at if inheritance.needs_census(now) else None
@@ -222,7 +231,7 @@ class Primary:
         return self.census.awaited if self._inheritance.complete and self._blocked_at(since) is not None else []
 
     def witnessed(self, sender: Member, witness: peer.Witness) -> None:
-        if not self._outdone(sender, witness.known, witness.lines):
+        if not self.outdone(sender, witness.known, witness.lines):
             now = self._context.clock.time()
             self.census.answered(sender, witness.poll)
             if self._inheritance.complete:
@@ -230,12 +239,17 @@ class Primary:
             self._count(now)
             self.filled()
 
-    def _outdone(self, sender: Member, known: peer.Record | None, theirs: peer.Lines | None = None) -> bool:
+    def outdone(self, sender: Member, known: peer.Record | None, theirs: peer.Lines) -> bool:
+        """Whether to give way. Epochs cannot order two histories that never met, but only the later one can serve.
+
+        So that one first closes the other's lines, if it is old enough, which its successor would not be.
+        """
         if known is None or known.primary == self._context.me:
             return False
         if known.epoch < self.epoch and not known.went_on_without(self.membership.record):
             return False
-        if self.serving(self._context.clock.time()) and self.doubt.closes_first(sender.name, theirs):
+        self.ageing.hear_of([*known.open_lines, *(line for line, (clock, _) in theirs.items() if clock)])
+        if self.ageing.closing and self.serving(self._context.clock.time()):
             return True
         self._context.rival = known
         self._deposed(f"{sender.name} follows {known.primary.name} in epoch {known.epoch}")
@@ -269,15 +283,19 @@ class Primary:
     def receive(self, sender: Member, message: peer.FromStandby) -> None:
         if message.epoch != self.epoch:
             return
-        if isinstance(message, peer.Decline) and self._outdone(sender, message.known):
+        if isinstance(message, peer.Decline) and self.outdone(sender, message.known, message.lines):
             return
-        note = message.removed if isinstance(message, peer.Holdings) else None
+        now, note = self._context.clock.time(), message.removed if isinstance(message, peer.Holdings) else None
         if note is not None and note.progress[0] == self.epoch and self.table.line in note.lines:
             self._missed_removal(sender, note.progress[1])
             return
         if isinstance(message, peer.Holdings):  # now, since that server forgets both once it is in step
+            slept = self.released and not (self.serving(now) and self._backed())
+            if slept and self.table.line not in lines.still_open(self.table.lines | message.lines):
+                self._deposed(f"{sender.name} knows of a later history, which has served for the whole retention")
+                return
             self.doubt.met(sender.name, message.progress if message.whole else None, note)
-        self._streams.receive(sender, message, self._context.clock.time())
+        self._streams.receive(sender, message, now)
 
     def _missed_removal(self, sender: Member, seq: int) -> None:
         """That server had this epoch's writes up to `seq`, and has dropped them with the cell.
@@ -321,7 +339,9 @@ class Primary:
             but = f" but {missing[0]}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
             self.doubt.void_waits()
-        if complete and self._streams.promote(self._context.clock.time()):
+        if complete:
+            self.doubt.drop_short()
+        if complete and self.doubt.recorded and self._streams.promote(self._context.clock.time()):
             self.write([])
 
     def release(self) -> None:
@@ -349,10 +369,13 @@ class Primary:
         self._unadmitted_at = quorum.admit_stand_ins(in_sync.followers, membership.binding, self.census.taken_at)
         self.release()
         wanted = in_sync.choose(membership.record, membership.bound, self.released)
+        if self._inheritance.complete and not self.doubt.recorded:
+            wanted = wanted or membership.record
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
-        wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found)
+        still_open = lines.still_open(self.table.lines)
+        wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found, open_lines=still_open)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
         membership.steer(now, wanted if may_swap else None, again=doubted)

@@ -16,6 +16,8 @@ from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
 from draftcell.replication.timing import ABSENT_S, ANSWER_S
 
+Leading = peer.Lead | peer.Write
+
 
 class Replica:
     """Owns this server's role in one cell, and any election that it is running."""
@@ -101,7 +103,7 @@ class Replica:
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.witnessed(sender, message)
         elif isinstance(message, Witness) and self.election is not None:
-            self._drop_if_expired(message)
+            self._drop_if_expired(sender, message)
             self.election.witnessed(sender, message)
 
     def deposed(self, reason: str) -> None:
@@ -111,21 +113,22 @@ class Replica:
             self.role = Standby(self.context)
             self._end()
 
-    def _drop_if_expired(self, theirs: Witness) -> None:
+    def _drop_if_expired(self, sender: Member, theirs: Witness) -> None:
         """By the cell's marks, since any copy may be the last while the cell is stopped."""
         role, election, copy, now = self.role, self.election, self.context.copy, self.context.clock.time()
-        if not (isinstance(role, Standby) and election is not None and election.unneeded(now) and len(copy.table)):
-            return
-        if copy.outlived(theirs, now - (election.spare_since or now)):
-            role.discard()
+        if isinstance(role, Standby) and election is not None and copy.table:
+            unneeded_s = election.unneeded_s(sender, theirs, now)
+            if unneeded_s is not None and len(copy.table) and copy.outlived(theirs, unneeded_s):
+                role.discard()
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
         context = self.context
-        if isinstance(self.role, Primary) and message.epoch > self.role.epoch:
-            self.deposed(f"{sender.name} leads epoch {message.epoch}")
+        if isinstance(self.role, Primary) and message.epoch > self.role.epoch and isinstance(message, Leading):
+            self.role.outdone(sender, message.record, {})
         role = self.role
         if isinstance(role, Primary):
-            context.send(sender.name, peer.Decline(message.cell, message.epoch, message.sync, role.membership.record))
+            step = message.cell, message.epoch, message.sync
+            context.send(sender.name, peer.Decline(*step, role.membership.record, role.table.lines))
         elif not isinstance(message, peer.Handover):
             was_in_step, was_lost = role.in_step, role.lost
             role.receive(sender, message)

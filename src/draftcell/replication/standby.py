@@ -54,10 +54,7 @@ class Standby:
 
     def receive(self, sender: Member, message: Step) -> None:
         copy = self._copy
-        if isinstance(message, peer.Lead) and (
-            copy.record is None
-            or (message.epoch > copy.record.epoch and not copy.record.went_on_without(message.record))
-        ):
+        if isinstance(message, peer.Lead) and self._outranked_by(message.record):
             copy.record = message.record
         if not self.follows(sender, message.epoch):
             self._decline(sender, message)
@@ -82,6 +79,13 @@ class Standby:
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
             self._decline(sender, message)
+
+    def _outranked_by(self, theirs: peer.Record) -> bool:
+        """While it hears its primary, it leaves a history that it has never met to that one (`Primary.outdone`)."""
+        if (ours := self._copy.record) is None:
+            return True
+        strange = not self.lost and not self._copy.table.lines.keys() >= set(theirs.open_lines)
+        return theirs.epoch > ours.epoch and not (strange or ours.went_on_without(theirs))
 
     def _give(self, sender: Member, message: Step, attempt: Attempt) -> None:
         """A server whose disk takes no writes, or was emptied, still gives its copy, or it would block every recovery.
@@ -180,7 +184,8 @@ class Standby:
         return True
 
     def _decline(self, sender: Member, message: peer.Step) -> None:
-        self._context.send(sender.name, peer.Decline(message.cell, message.epoch, message.sync, self._copy.record))
+        step = message.cell, message.epoch, message.sync
+        self._context.send(sender.name, peer.Decline(*step, self._copy.record, self._copy.table.lines))
 
     def _reply(self, primary: Member, pieces: list[Piece], message: peer.FromStandby) -> None:
         self._replies.append((self._copy.save(pieces), primary.name, message))

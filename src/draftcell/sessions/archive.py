@@ -11,7 +11,8 @@ Sums = dict[int, int]  # by stamp: a checksum of the sessions that have it
 
 def checksum(session_id: bytes, version: Version) -> int:
     """Index files hold these, so a release that changes it must rebuild them."""
-    term, order = version.rank
+    term, order, *prefix = version.rank
+    order += (prefix[0] + 1) << 64 if prefix else 0
     facts = ((term * 1_000_003 + order) * 1_000_000_007 + version.length << 32) + version.text_hash
     return int.from_bytes(session_id) * (facts + 1) % PRIME % SUM_MODULUS
 

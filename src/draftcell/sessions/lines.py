@@ -92,6 +92,10 @@ def ticked(lines: Lines, own: int, retention_s: int) -> Lines:
     return {line: (clock, marks[line] if due and line != own else whole[line]) for line, clock in clocks.items()}
 
 
+def still_open(lines: Lines) -> tuple[int, ...]:
+    return tuple(sorted(line for line, (_, mark) in lines.items() if mark != CLOSED))
+
+
 def closing(lines: Lines, now: int, retention_s: int) -> Lines:
     """The other lines that are still open, as closed, once the present one has been served for the whole retention."""
     if second_of(now) <= retention_s:

@@ -71,7 +71,7 @@ class Session(Struct, weakref=True):
 
     def take(self, piece: Piece) -> bool:
         """Keep the text of whichever copy wins. False if the piece's does, and cannot be made from the two."""
-        if not self._yields_to(piece):
+        if self._takes_tail(piece) or not self._yields_to(piece):
             return True
         if not self.begins_with(piece.start, piece.before):
             return False
@@ -80,6 +80,24 @@ class Session(Struct, weakref=True):
         else:
             self.tokens, self.hashed = self.tokens[: piece.start] + array(TOKEN_TYPE, piece.tokens), (0, EMPTY)
         self.finish, self.rank, self.named, self.origin = piece.finish, piece.rank, piece.named, piece.origin
+        return True
+
+    def _takes_tail(self, piece: Piece) -> bool:
+        """An unfinished winner keeps a loser's further tokens. Ranks, and so dates, then never shorten a reply."""
+        ours, theirs = self.version, version_of(piece)
+        short, long, finish = (
+            (ours, theirs, self.finish) if ours.length < theirs.length else (theirs, ours, piece.finish)
+        )
+        if finish or short.length == long.length or short.rank <= long.rank:
+            return False
+        if piece.start > ours.length or self.contradicts(piece):
+            return False
+        self.rank = max(long.rank, short.as_prefix)
+        if short is ours:
+            self.tokens.frombytes(piece.tokens[(ours.length - piece.start) * TOKEN_BYTES :])
+            self.finish = piece.finish
+        else:
+            self.named, self.origin = piece.named, piece.origin
         return True
 
     def _yields_to(self, piece: Piece) -> bool:

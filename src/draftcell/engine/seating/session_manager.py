@@ -182,7 +182,12 @@ class SessionManager:
                 self._free(seat, now)  # with the drafts and the cache of the other text
         for session in filter(None, (self._table.get(piece.session) for piece in adopted.pieces)):
             seat = self._seats.by_phone.get(session.head.phone)
-            if seat is not None and seat.running and seat.session is session and seat.sent < len(session.tokens):
+            if seat is None or seat.session is not session:
+                continue
+            if session.rank[2:]:  # the tail that it has taken may now be shown
+                session.rank = self._scheduler.primary.next_rank(session.rank)
+                self._scheduler.touch(session)
+            if seat.running and seat.sent < len(session.tokens):
                 self._scheduler.start(seat, now, 0.0)
 
     def close(self, now: float) -> None:
@@ -194,7 +199,7 @@ class SessionManager:
         """While no phone is heard, nothing is being served, so only a session that would expire is touched."""
         since = mark if self._seats.silent else self._table.clock - LIVE_S
         for seat in self._seats.by_phone.values():
-            if seat.session is not None and seat.session.touched < since:
+            if seat.session is not None and not since <= seat.session.touched <= self._table.clock:
                 self._scheduler.touch(seat.session)
         self.flush()
 

@@ -87,10 +87,10 @@ class Custody:
         trial.watch.forget_epochs(given_up)
 
     def differs(self, session: bytes, harm: Harm, what: str) -> None:
-        """Another copy has won. Once the store and the disks have forgotten an epoch, only dates can rank the two."""
+        """Another copy has won. Once an epoch is forgotten, only dates can rank two texts of an engine that wavers."""
         trial, store = self._trial, self._trial.store.restored_in
         wrong_dates = any(machine.date_error_s for machine in trial.machines.values())
-        if not wrong_dates or self._first_store.get(session, store) == store:
+        if self._sound or not wrong_dates or self._first_store.get(session, store) == store:
             trial.fail(harm, what)
         trial.excused[Excuse.WRONG_DATES].add(session)
         trial.watch.excuse(session)
@@ -200,6 +200,6 @@ def texts_in(contents: CellContents) -> Texts:
         text = texts.get(piece.session) if piece.head is None else texts.setdefault(piece.session, [])
         if text is not None and piece.start <= len(text):
             tokens = array(TOKEN_TYPE, piece.tokens).tolist()
-            if outranks(piece, ranks) or text[piece.start : piece.start + len(tokens)] != tokens:
+            if (outranks(piece, ranks) and piece.finish) or text[piece.start : piece.start + len(tokens)] != tokens:
                 text[piece.start :] = tokens
     return texts
