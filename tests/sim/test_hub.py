@@ -9,6 +9,7 @@ from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
+from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
 
 PHONES = {
@@ -69,3 +70,16 @@ def test_long_prompts_get_as_much_from_workers_as_from_one_process(scarce):
     scenario = hub([60, 15, 3, 15], 10, CACHE | scarce, {"prompt_bytes": [500, 4000]})
     alone, shared = (simulate(scenario, ControlSettings(), hardware=Hardware(cores=cores)) for cores in (1, 4))
     assert shared.goodput_tokens_s > 0.93 * alone.goodput_tokens_s
+
+
+@pytest.mark.parametrize("kind", ["kill_worker", "hang_worker"])
+def test_the_other_workers_cells_keep_their_primary_and_their_2_s_when_one_is_lost(kind):
+    scenario = hub([12, 8, 4], 60, CACHE, lend=True)
+    sim = Trial(scenario, ControlSettings(), Hardware(workers=3), 1)
+    sim.run_for(4)
+    before = [sim.record(cell).primary for cell in range(3)]
+    sim.faults.inject(kind, cell=1)
+    sim.run_for(7)
+    sim.settle()
+    assert [sim.record(cell).primary == before[cell] for cell in range(3)] == [True, False, True]
+    assert sim.conclude().waits.takeovers == {1: 1}

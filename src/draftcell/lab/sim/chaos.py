@@ -4,6 +4,7 @@ Every seed runs a small fleet, which most often meets a storm of faults. Most se
 faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
 fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
 In a quarter, a fleet whose engines are not deterministic meets a storm. Every seed has a history of `restores`.
+Three seeds in ten have a hub, whose workers also die and hang one by one.
 """
 
 import logging
@@ -23,7 +24,7 @@ from msgspec.structs import replace
 from draftcell.lab.check.checker import BASELINES, Checker
 from draftcell.lab.phones.greedy import Greedy
 from draftcell.lab.scenario.overrides import overridden
-from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec, draw_phones
+from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, StationSpec, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.pressures import PRESSURES, Pressure
@@ -62,6 +63,7 @@ class Run(Struct, frozen=True):
     wide: bool = False  # it has many servers, which lend
     policies: tuple[PolicyName, ...] = POLICIES
     wavering: bool = False  # its engines sometimes differ
+    hub: bool = False  # one server has several cells, and all have workers
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
@@ -81,9 +83,16 @@ WAVERING_RUNS = {
     Run(orderly=False, cached=True, wavering=True): 0.05,
     None: 0.75,
 }
+HUB_RUNS = {
+    Run(orderly=True, hub=True, policies=PROMISING): 0.08,
+    Run(orderly=True, cached=True, hub=True, policies=PROMISING): 0.06,
+    Run(orderly=False, hub=True): 0.08,
+    Run(orderly=False, cached=True, hub=True): 0.08,
+    None: 0.70,
+}
+LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
 
-
-FLEETS = ("first", "second", "third", "wavering", "restores", *(draw.__name__ for draw in PRESSURES))
+FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
 
 class Failure(Struct):
@@ -135,7 +144,7 @@ class Storm:
         """Each fleet has a random stream of its own, so it runs alone just as it does among the others."""
         if only in (None, "first"):
             self._try("first", partial(self._run, Run(orderly=self._rng.random() < 0.15)))
-        for name, runs in ("second", SECOND_RUNS), ("third", THIRD_RUNS), ("wavering", WAVERING_RUNS):
+        for name, runs in LATER_RUNS.items():
             self._rng = random.Random(f"{name}/{self.outcome.seed}")
             if (run := self._rng.choices(list(runs), list(runs.values()))[0]) and only in (None, name):
                 self._try(name, partial(self._run, run))
@@ -167,6 +176,8 @@ class Storm:
         rng, outcome, orderly = self._rng, self.outcome, run.orderly
         seed = outcome.seed
         scenario, hardware = _draw_scenario(rng, seed, orderly), _draw_hardware(rng, orderly)
+        if run.hub:
+            scenario, hardware = _hub(rng, scenario), replace(hardware, workers=rng.choice((2, 2, 3)))
         if run.crowded:
             scenario = _crowded(rng, scenario)
         if run.cached:
@@ -294,6 +305,15 @@ def _crowded(rng: random.Random, scenario: Scenario) -> Scenario:
     count = rng.choice((250, 250, 400, 400, 800))
     crowd = replace(first, count=count, join_s=(0, CROWD_JOINS_S), reply_tokens=((0, 1), (20, 30), (100, 300)))
     return replace(scenario, phones=(crowd, *others), verifier=replace(scenario.verifier, max_batch=64))
+
+
+def _hub(rng: random.Random, scenario: Scenario) -> Scenario:
+    """The first cell's home gets further cells, of uneven sizes."""
+    first = scenario.phones[0]
+    cells = range(scenario.servers, scenario.servers + rng.randint(1, 3))
+    groups = [replace(first, cell=cell, count=rng.choice((1, 3, 8))) for cell in cells]
+    station = StationSpec(server=first.cell, cells=(first.cell, *cells))
+    return replace(scenario, phones=(*scenario.phones, *groups), stations=(station,))
 
 
 def _cached(rng: random.Random, scenario: Scenario) -> Scenario:

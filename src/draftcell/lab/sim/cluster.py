@@ -138,7 +138,7 @@ class Cluster:
                 return False
             if self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
                 return False
-            live = [machine.member_for(cell.id) for machine in self.members(cell.id) if machine.process.alive]
+            live = [each.member_for(cell.id) for each in self.members(cell.id) if each.process_for(cell.id).alive]
             if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):
                 return False
             service = self.primary(cell.id).node.cells[cell.id].service

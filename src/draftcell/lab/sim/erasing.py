@@ -56,9 +56,12 @@ class EraseCommand:
     def _call(self, machine: Machine) -> Steps:
         """Servers hear at different moments, so a rider can move or ask in between."""
         yield from [None] * self._trial.world.rng.choice((0, 1, 2, 20))
-        process, until_s, done = machine.process, self._trial.now_s + ERASE_WITHIN_S, None
+        process, until_s = machine.process, self._trial.now_s + ERASE_WITHIN_S
+        done: list[Callable[[], bool]] = []
         while process.alive and self._trial.now_s < until_s:
-            if not process.paused and (done := done or erasing(machine.node, self._packed))():
+            answering = not process.paused and (machine.station is None or machine.station.answering)
+            done = done or [erasing(node, self._packed) for node in machine.nodes if answering]
+            if answering and all(each() for each in done):
                 self._judged.heard(machine)
                 self._left.remove(machine)
                 return

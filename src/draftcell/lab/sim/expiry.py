@@ -100,12 +100,12 @@ class Expiry:
         life = self._phones[hello.cell][hello.credential] = self._used(hello.cell, session)
         life.shown[len(self._trial.watch.recoveries[hello.cell])] = self._served.next_slot(hello.cell)
         if isinstance(message, Ack) and message.finish and hello.cell in served_by(machine):
-            life.ended_by = machine.process
+            life.ended_by = machine.process_for(hello.cell)
 
     def _left(self, machine: Machine, hello: Hello) -> None:
         """No seat keeps a finished reply once its phone has left."""
         life = self._phones[hello.cell].get(hello.credential)
-        if life is not None and life.ended_by is machine.process and life.used_at is not None:
+        if life is not None and life.ended_by is machine.process_for(hello.cell) and life.used_at is not None:
             life.used_at = -inf
 
     def _used(self, cell: int, session: bytes) -> Life:

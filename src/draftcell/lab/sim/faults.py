@@ -8,6 +8,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import product
 from math import inf
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.world import Process
+from draftcell.server.station.station import HUNG_S
 from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
 
@@ -48,6 +50,7 @@ OF_A_CELL = (
     "rollback_record",
     "late_and_listed",
 )
+OF_A_WORKER = ("kill_worker", "hang_worker")
 OF_THE_FLEET = ("power_cut", "blackout", "etcd_down", "vague_records", "restore_records")
 
 
@@ -101,6 +104,8 @@ class Faults:
         cluster = self._cluster
         machine = machine or cluster.primary(cell)
         leads = [each.id for each in cluster.fleet.cells if cluster.members(each.id)[:1] == [machine]]
+        if kind in OF_A_WORKER:  # the other workers' cells get no extra time
+            leads = [each for each in leads if machine.process_for(each) is machine.process_for(cell)]
         keys: dict[str, object] = {
             "kind": kind,
             "target": "primary" if cell in leads else "standby",
@@ -111,6 +116,8 @@ class Faults:
         repaired = partial(self._note_repair, keys)
         if kind == "drain":
             return self.drain(machine, repaired)
+        if kind in OF_A_WORKER:
+            return _together([repaired, getattr(self, kind)(machine, cell)])
         undo = getattr(self, kind)(*(() if kind in OF_THE_FLEET else (cell,) if kind in OF_A_CELL else (machine,)))
         if kind in (*KILLS, "etcd_leader"):
             undo = self._hold_down(self._servers() if kind in KILLS_ALL else [machine])
@@ -137,6 +144,22 @@ class Faults:
     def kill(self, machine: Machine) -> Repair:
         machine.kill()
         return partial(self._launch, machine)
+
+    def kill_worker(self, machine: Machine, cell: int) -> Repair:
+        """Its station replaces it unasked."""
+        if machine.station is not None:
+            machine.replace_worker(machine.station.of(cell))
+        return _together([])
+
+    def hang_worker(self, machine: Machine, cell: int) -> Repair:
+        """Unless it wakes in time, its station replaces it."""
+        if (station := machine.station) is None:
+            return _together([])
+        (worker := station.of(cell)).process.pause()
+        station.process.run_after(
+            HUNG_S, self, lambda: machine.replace_worker(worker) if worker.process.paused else None
+        )
+        return partial(station.process.run, self, worker.process.resume)
 
     def power_loss(self, machine: Machine) -> Repair:
         machine.kill(lose_power=True)
@@ -236,10 +259,10 @@ class Faults:
 
     def lose_guests(self, machine: Machine) -> Repair:
         """It keeps forgetting the text that it holds for other cells, most often in the middle of a batch."""
-        process, node, going = machine.process, machine.node, [True]
+        process, going = machine.process, [True]
 
         def forget() -> None:
-            for cell in self._cluster.stations:
+            for node, cell in product(machine.nodes, self._cluster.stations):
                 node.lender.texts.forget_cell(cell, process.time())
             if going:
                 process.run_after(self._world.rng.uniform(0, FORGETS_WITHIN_S), self, forget)

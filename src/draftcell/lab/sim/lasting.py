@@ -54,7 +54,9 @@ class Lasting:
             return False  # the operator has yet to rebuild a record
         if self.kind in AILMENTS:
             return True
-        running = {each.member: each.node.copies for each in trial.machines.values() if each.process.alive}
+        running = {
+            node.me: node.copies for each in trial.machines.values() if each.process.alive for node in each.nodes
+        }
         records = {cell: record for cell in trial.scenario.cells if (record := trial.record(cell))}
         intact = all(
             member in running and not (cell in running[member] and running[member][cell].removed)

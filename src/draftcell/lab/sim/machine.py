@@ -57,6 +57,8 @@ class Names(Credentials):
 
 
 class Machine:
+    node: Node
+
     def __init__(
         self, settings: ServerSettings, hardware: Hardware, backhaul: Backhaul, store: RecordStore, record: Recorder
     ) -> None:
@@ -103,20 +105,37 @@ class Machine:
             self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Names(self.staff))
         else:
             self.station = Nodes(workers, process, self.verifier, self.folder, network)
-            self.node = cast("Node", self.station)
+            self.node, self.station.fleet = cast("Node", self.station), fleet
             for number in range(workers.count):
-                self.start_worker(self.station, number, fleet)
+                self._start_worker(self.station, number)
             self._follow_crowding(self.station, 0.0)
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
 
-    def start_worker(self, station: Nodes, number: int, fleet: Fleet) -> None:
+    def replace_worker(self, worker: Worker) -> None:
+        """As its station does, once the worker's writer has finished."""
+        station = worker.station
+
+        def start() -> None:
+            if worker.writes:
+                station.process.run_after(self._hardware.sync_s, self, start)
+            else:
+                self._start_worker(station, worker.number)
+                self.load_corpus(station.fleet)
+
+        if worker.process.alive:
+            worker.kill()
+            station.process.run_after(self._hardware.launch_s, self, start)
+
+    def _start_worker(self, station: Nodes, number: int) -> None:
         station.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
         worker, start = Worker(station, number, process), self.member.start + len(station.process.children) - 1
         ports = process, worker, worker, worker, RecordClient(self._store, self.name, process), worker.port.share
-        worker.node = Node(self.name, start, fleet, *ports, Names(self.staff), worker=(station.plan, number))
+        worker.node = Node(self.name, start, station.fleet, *ports, Names(self.staff), worker=(station.plan, number))
         station.workers[number] = worker
+        if station.draining:
+            worker.node.drain()
 
     @property
     def nodes(self) -> list[Node]:
@@ -126,8 +145,19 @@ class Machine:
         for node in self.nodes:
             node.resources.corpus = load_corpus(fleet.corpus, self.verifier.text)
 
+    def node_for(self, cell: int) -> Node:
+        return self.station.of(cell).node if self.station else self.node
+
+    def process_for(self, cell: int) -> Process:
+        return self.station.of(cell).process if self.station else self.process
+
     def member_for(self, cell: int) -> Member:
-        return next((node.me for node in self.nodes if cell in node.cells), self.member)
+        return self.node_for(cell).me
+
+    @property
+    def members(self) -> list[Member]:
+        """Its running processes."""
+        return [node.me for node in self.nodes] if self.process.alive else []
 
     def kill(self, lose_power: bool = False) -> None:
         if self.process.alive:

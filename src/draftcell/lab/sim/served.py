@@ -80,9 +80,9 @@ class ServedTime:
     def _witness(self, primary: Machine, cell: int, slot: int) -> None:
         """A primary and the standbys that are in step with it each know all that any of them does."""
         service, record = primary.node.cells[cell].service, self._cluster.record(cell)
-        if service is None or record is None or record.primary != primary.member:
+        if service is None or record is None or record.primary != primary.member_for(cell):
             return
-        listed = (each for each in self._cluster.members(cell) if each.process.alive and each.member in record.members)
+        listed = (each for each in self._cluster.members(cell) if not set(each.members).isdisjoint(record.members))
         share_erasures(in_step := [each for each in listed if each.name not in service.primary.in_sync.late])
         copies = [each.folder.archive(cell) for each in in_step]
         memory = Memory.of_all(copy.memory for copy in copies).after(slot)
@@ -92,8 +92,9 @@ class ServedTime:
 
 def served_by(machine: Machine) -> dict[int, int]:
     """The cells that it takes itself to be serving, each with its epoch."""
-    cells = machine.node.cells.items() if machine.process.alive and not machine.process.paused else ()
-    return {number: cell.service.primary.epoch for number, cell in cells if cell.service and cell.serving}
+    cells = machine.node.cells.items() if machine.process.alive else ()
+    awake = ((number, cell) for number, cell in cells if not machine.process_for(number).paused)
+    return {number: cell.service.primary.epoch for number, cell in awake if cell.service and cell.serving}
 
 
 def primaries(cluster: Cluster) -> Iterator[tuple[Machine, int, int]]:

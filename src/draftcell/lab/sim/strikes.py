@@ -11,7 +11,7 @@ from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.sim import operations
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.erasing import EraseCommand
-from draftcell.lab.sim.faults import Repair
+from draftcell.lab.sim.faults import OF_A_WORKER, Repair
 from draftcell.lab.sim.lasting import Lasting, draw_lasting
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import CALM_S, Trial
@@ -55,6 +55,7 @@ class Strikes:
         self._say = say
         self._repairs: dict[int, tuple[str, Repair]] = {}
         self._raging = False
+        self._of_workers = OF_A_WORKER * bool(trial.hardware.workers)
         # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
         phones = pairwise(draw_phones(trial.scenario))
         self._movers = [spec.phone for before, spec in phones if before.cell == spec.cell]
@@ -64,6 +65,7 @@ class Strikes:
         trial, rng = self._trial, self._rng
         cached = trial.scenario.verifier.prefill_token_ms > 0
         kinds = [kind for kind in ONE_AT_A_TIME if not (cached and kind in EMPTY_EVERY_CACHE)]
+        kinds += self._of_workers * (len(kinds) // 2)
         for _ in range(2):
             kind, for_s = rng.choice(kinds), rng.uniform(0.1, 4) + RESUME_WITHIN_S * (rng.random() < 0.3)
             self._strike(kind, for_s)
@@ -82,6 +84,7 @@ class Strikes:
         trial, rng = self._trial, self._rng
         kinds, struck = rng.sample(KINDS, rng.randint(2, 9)), self._counts.copy()
         kinds += rng.sample((*FORGETFUL, "late_and_listed"), rng.choice((0, 0, 1, 3)))
+        kinds += self._of_workers * 2
         gap_s, for_s = rng.choice((0.2, 0.6, 1.5)), rng.uniform(5, 20)
         lasting, self._raging = draw_lasting(trial, rng, for_s, self._say), True
         end_s = trial.now_s + for_s

@@ -174,7 +174,9 @@ class Watch:
         for listener in self.listeners:
             listener(machine, message)
         if isinstance(message, Status) and message.serving:
-            speaker = (message.relayed and machine.node.cells[hello.cell].relay.primary) or machine.member
+            speaker = (message.relayed and machine.node.cells[hello.cell].relay.primary) or machine.member_for(
+                hello.cell
+            )
             if (leader := self._leaders.setdefault((hello.cell, message.epoch), speaker)) != speaker:
                 self._fail(f"{leader.name} and {speaker.name} both served cell {hello.cell} in epoch {message.epoch}")
         elif isinstance(message, Refuse | Error):
@@ -232,7 +234,7 @@ class Watch:
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         self._early.discard((cell, record.primary))
         for member in self._running().intersection(record.backers):
-            early = self._cluster.machines[member.name].node.copies[cell].early
+            early = self._cluster.machines[member.name].node_for(cell).copies[cell].early
             (self._early.add if early else self._early.discard)((cell, member))
         disks = cache(lengths_on_disk)
         machines, doubt = self._cluster.machines.values(), (cell, record.dated, record.unmerged)
@@ -258,7 +260,7 @@ class Watch:
         return running or any(each.newer_than(record) for each in self._on_disks(cell))
 
     def _running(self) -> set[Member]:
-        return {machine.member for machine in self._cluster.machines.values() if machine.process.alive}
+        return {member for machine in self._cluster.machines.values() for member in machine.members}
 
     def _on_disks(self, cell: int, but: Container[str] = ()) -> Iterable[Record]:
         machines = (
@@ -284,8 +286,8 @@ class Watch:
             if (cell, member) in early:
                 return False
             machine = machines[member.name]
-            emptied = (cell, machine.process) in self.emptied and not machine.node.copies[cell].whole
-            if machine.process.alive and machine.member == member and not emptied:
+            emptied = (cell, machine.process) in self.emptied and not machine.node_for(cell).copies[cell].whole
+            if member in machine.members and not emptied:
                 return disk(machine, cell).get(session, -1) < length
             return record.skips and self._ever_synced[cell][member.name].get(session, -1) < length
 

@@ -1,9 +1,9 @@
 """A server's workers: the real owner of the verifier, and a process and a real `Node` for each."""
 
 from collections import ChainMap
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
-from typing import Any
+from typing import Any, Self
 
 from msgspec.structs import replace
 
@@ -58,7 +58,7 @@ class Worker:
         self.process = process
         self.links: dict[WorkerLink, None] = {}
         self.writes = 0  # that have not landed
-        self._station, self._number = station, number
+        self.station, self.number = station, number
         self.port = ToOwner(station.owner, station.verifier, number, process, station.process)
         self.archive, self.load_erasures = station.folder.archive, station.folder.load_erasures
 
@@ -66,35 +66,35 @@ class Worker:
         self.process.kill()
         for link in list(self.links):
             link.close(LOST)
-        self._station.owner.leave(self._number)
+        self.station.owner.leave(self.number)
 
     def dial(self, url: str, receiver: Receiver) -> "WorkerLink":
         link = WorkerLink(self)
-        link.receiver, link.end = receiver, self._station.network.dial(url, link)
+        link.receiver, link.end = receiver, self.station.network.dial(url, link)
         return link
 
     def load(self) -> dict[int, Stored]:
-        logs = self._station.folder.load()
-        return {cell: log for cell, log in logs.items() if self._station.plan.of(cell) == self._number}
+        logs = self.station.folder.load()
+        return {cell: log for cell, log in logs.items() if self.station.plan.of(cell) == self.number}
 
     def append(self, cell: int, entries: list[bytes], done: Callback) -> None:
-        self._station.folder.append(cell, entries, self._written(done))
+        self.station.folder.append(cell, entries, self._written(done))
 
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callback) -> None:
-        self._station.folder.compact(cell, entries, compaction, self._written(done))
+        self.station.folder.compact(cell, entries, compaction, self._written(done))
 
     def sweep(self, older_than_s: float, done: Callback) -> None:
-        self._station.folder.sweep(older_than_s, self._written(done))
+        self.station.folder.sweep(older_than_s, self._written(done))
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
-        self._station.folder.save_erasures(packed, self._written(done))
-        for other in self._station.running():
+        self.station.folder.save_erasures(packed, self._written(done))
+        for other in self.station.running():
             other.port.down(partial(other.node.erasures.add, packed))
 
     def _written(self, done: Callback) -> Callback:
         def landed() -> None:
             self.writes -= 1
-            self.process.run(self._station.folder, done)
+            self.process.run(self.station.folder, done)
 
         self.writes += 1
         return landed
@@ -162,10 +162,13 @@ class Routed:
 class Nodes:
     """The station, which stands for one `Node` as far as scenarios and storms look."""
 
+    fleet: Fleet  # in force
+
     def __init__(self, plan: Workers, process: Process, verifier: Verifier, folder: Folder, network: Network) -> None:
         self.plan, self.process, self.verifier, self.folder, self.network = plan, process, verifier, folder, network
         self.owner = Owner(verifier, process, plan.count)
         self.workers: dict[int, Worker] = {}
+        self.draining = False
         self.accept_peer = partial(Routed, lambda first: self.workers[greetings.decode(first).to_worker], "accept_peer")
         self.accept_phone = partial(
             Routed, lambda first: self.of(getattr(read_phone(first), "cell", 0)), "accept_phone"
@@ -176,8 +179,13 @@ class Nodes:
         return ChainMap(*(each.node.cells for each in self.running()))
 
     @property
-    def resources(self) -> Any:
-        return self.workers[0].node.resources
+    def copies(self) -> dict[int, Any]:
+        return {cell: copy for each in self.running() for cell, copy in each.node.copies.items()}
+
+    @property
+    def resources(self) -> Self:
+        """Only for `draining`."""
+        return self
 
     def running(self) -> list[Worker]:
         return [each for each in self.workers.values() if each.process.alive]
@@ -195,15 +203,35 @@ class Nodes:
         return self.of(cell).node.stored(cell)
 
     def reload(self, fleet: Fleet) -> None:
-        for each in self.running():
-            each.process.run(self, partial(each.node.reload, fleet))
+        self.fleet = fleet
+        self._tell(lambda node: node.reload(fleet))
 
     def drain(self, stopping: bool = False) -> None:
-        for each in self.running():
-            each.process.run(self, partial(each.node.drain, stopping))
+        self.draining = True
+        self._tell(lambda node: node.drain(stopping))
+
+    def undrain(self) -> None:
+        self.draining = False
+        self._tell(Node.undrain)
+
+    def recover(self, cell: int, without: Iterable[str]) -> None:
+        if (worker := self.of(cell)).process.alive and not worker.process.paused:
+            worker.node.recover(cell, without)
+
+    def discard(self) -> None:
+        self._tell(Node.discard)
 
     def drained(self) -> bool:
-        return all(each.node.drained() for each in self.running())
+        """A worker that does not answer may still be needed."""
+        return self.answering and all(each.node.resources.draining and each.node.drained() for each in self.running())
+
+    @property
+    def answering(self) -> bool:
+        return all(each.process.alive and not each.process.paused for each in self.workers.values())
+
+    def _tell(self, command: Callable[[Node], object]) -> None:
+        for each in self.running():
+            each.process.run(self, partial(command, each.node))
 
     def running_out(self) -> bool:
         return any(each.node.running_out() for each in self.running())
