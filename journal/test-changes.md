@@ -74,7 +74,7 @@ Renames, and the ports of the other tests of the data folder, were only sampled.
 | 614ea10 | After a stalling primary, a successor with a slow store has 0.4 s for its first acks, where it had 0.3. | The old test counted the old primary's acks. With a quick store the limit falls to 0.21 s. A successor that waits for the old primary was planted, and fails all four cases. |
 | c2a0880 | A test of moves excuses one session to the watch once, and one of removed cells waits for the doubt to end. | The watch cannot know that the rider never took the longer text. It follows the session again from its next ack, and neither test's own checks change. |
 | fb63257, d67c994 | The independent check lets phones that cannot vouch wait for an absent server. | Phones that vouch earn no time, and silence is still required with two away. Planted records show most of the new rules failing. |
-| 7188bf6 | A storm no longer runs `drain --erase` on the last copy of a cell that is out of the fleet file. | The command has deleted such a copy since 05de740, and says that it deletes every session. The product was not changed, so an operator can still lose that text if the other disks were rolled back. |
+| 7188bf6 | A storm no longer runs `drain --erase` on the last copy of a cell that is out of the fleet file. | The command has deleted such a copy since 05de740, and says that it deletes every session. The product was not changed, so an operator could still lose that text. [It since has been](bugs/drain-erased-a-removed-cell.md), and this change was undone. |
 | 54e8cc4 | In a fleet of three, a train into a cell with two paused servers has its 5 s from their return. | A cell needs two running servers. Larger fleets keep the old limit. |
 | 8241895 | After a shaper's restart of over 7 s, a phone's 5 s to resume outlast the new shaper's first table. | They still end at its first token, and a cut of the radio was judged so already. |
 | e601084, 4f8904c | A takeover from disks alone counts as a recovery. Wrong dates also excuse a request that came just after the store's restore. | Both follow limits that the manual states. The planted bugs of `test_verdicts.py` and `test_chaos.py` are still caught. |

@@ -213,3 +213,4 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Misplaced files shortened replies, and outlasted erasures](misplaced-files.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [A short copy of a removed cell can pass for whole after a doubt](short-copy-of-a-removed-cell.md) | fixed | reading the code |
 | [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
+| [`drain --erase` could delete the last copy of a removed cell](drain-erased-a-removed-cell.md) | fixed | `chaos` |

@@ -1,4 +1,4 @@
-"""`drain --erase` on a server whose fleet file lacks a cell leaves a running process that the record still lists."""
+"""A server whose fleet file lacks a cell may drop its copy while a record lists the running process."""
 
 import pytest
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ def empty_a_listed_standby(out_of_the_file=True):
     sim.run_for(0.1)
     if out_of_the_file:
         emptied.node.reload(replace(sim.fleet, cells=()))
+        emptied.node._removals.counts_on_it = lambda cell: False
     else:
         emptied.node.drained = lambda: True
     undrain = retire(sim, emptied, custody)

@@ -1,7 +1,11 @@
 """After `drain --erase`, an operator may take the disk away at any moment."""
 
 import pytest
+from sim.test_expiry_by_line import ask_and_leave, holders, resumable
+from sim.test_removed_cells import without_the_cell
 from simulated import flowing, running
+
+from draftcell.errors import UserError
 
 
 def emptied(servers):
@@ -42,3 +46,23 @@ def test_a_drained_server_that_still_takes_text_is_the_last_standby_ahead_of_it(
     sim.faults.inject("kill", sim.machines["s1"])
     sim.run_for(2)
     assert len(flowing(sim)) == 6
+
+
+@pytest.mark.parametrize("put_back", [False, True])
+def test_it_keeps_a_removed_cells_copy_for_as_long_as_that_could_be_put_back(put_back):
+    sim = running(1, 1, servers=6, retention_s=15)
+    fleet, machine = sim.fleet, sim.machines["s0"]
+    ask_and_leave(sim)
+    sim.reload(without_the_cell(fleet))
+    machine.node.drain()
+    sim.run_until(machine.node.drained, 5, "the drain")
+    with pytest.raises(UserError, match="cell 0 has left its fleet file"):
+        machine.node.discard()
+    if put_back:
+        for start in [sim.faults.inject("wipe", sim.machines[name]) for name in holders(sim) if name != "s0"]:
+            start()
+        sim.reload(fleet)
+    sim.run_for(8 if put_back else 17)
+    machine.node.discard()
+    sim.run_for(1)
+    assert "s0" not in holders(sim) and (not put_back or resumable(sim))

@@ -178,6 +178,11 @@ class Node:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""
         if not (self.resources.draining and self.drained()):
             raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
+        if needed := [cell for cell in self.copies if cell not in self.cells and self._removals.counts_on_it(cell)]:
+            raise UserError(
+                f"{self.me.name} kept its sessions, since cell {needed[0]} has left its fleet file but could still be "
+                "put back, and no other server has taken its place; run this again once `retention_s` has passed"
+            )
         self._emptied = True
         for number, copy in self.copies.items():
             if number not in self.cells:

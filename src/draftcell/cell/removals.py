@@ -55,6 +55,11 @@ class Removals:
             if absence.agreed_s > copies[cell].retention_s:
                 copies[cell].discard(removed=True)
 
+    def counts_on_it(self, cell: int) -> bool:
+        """Whether the cell would need this copy if it were put back, by the newest record that has been heard of."""
+        record = self._absences[cell].record if cell in self._absences else self._copies[cell].record
+        return bool(self._copies[cell].table) and (record is None or self._name in record.holders)
+
     def still_held(self, cell: int) -> None:
         """Another server has the cell in its fleet file, and may be waiting for this copy."""
         if (absence := self._absences.get(cell)) is not None:

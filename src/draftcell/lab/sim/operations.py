@@ -1,7 +1,10 @@
 """What an operator does to a fleet, at whatever moment. Each returns what undoes it."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
+from draftcell.errors import UserError
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.faults import LOOK_EVERY_S, Repair
@@ -19,20 +22,21 @@ def remove_cell(cluster: Cluster, cell: int) -> Repair:
 def retire(cluster: Trial, machine: Machine, custody: Custody) -> Repair:
     """`drain --erase`, which deletes the server's sessions as soon as it says that it is drained.
 
-    The server must itself keep a copy that the record counts on, if its fleet file has the cell. Any other is spared if
-    the storm has made it the last.
+    The server must itself keep a copy that the record counts on. One that only the storm has made the last is spared.
     """
     process, node, going = machine.process, machine.node, [True]
 
     def spared() -> bool:
-        kept = {cell for cell in node.cells if cluster.watch.counts_on(cell, machine.name)}
-        return not custody.needed(machine, {}) <= kept
+        return not all(cluster.watch.counts_on(cell, machine.name) for cell in custody.needed(machine, {}))
 
     def discard() -> None:
         if going and node.resources.draining and node.drained() and not spared():
-            cluster.watch.emptied |= {(cell, process) for cell in node.copies if cell not in node.cells}
-            node.discard()
-        elif going:
+            emptied = {(cell, process) for cell in node.copies if cell not in node.cells}
+            with suppress(UserError):  # for a removed cell, so the operator tries again
+                node.discard()
+                cluster.watch.emptied |= emptied
+                going.clear()
+        if going:
             process.run_after(LOOK_EVERY_S, node, discard)
 
     def give_up() -> None:
