@@ -35,9 +35,9 @@ def stage(
     scenario
         A scenario file, or the name of a packaged one.
     servers
-        The servers' hosts. With fewer hosts than servers, they take turns.
+        The hosts of the servers, and then of their site disks. With fewer hosts than servers, they take turns.
     shapers
-        The hosts for the cells' shapers and phones, which take turns likewise.
+        The hosts for the cells' shapers and phones. Each gets about as many phones.
     etcd
         The client URLs of an etcd cluster.
     out

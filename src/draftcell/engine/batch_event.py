@@ -17,16 +17,22 @@ def batch_event(
     if jobs[0].session.startswith(PROBE):
         return None
 
-    def name(job: Job) -> str:
-        """A shared part that is not a named prefix, such as a notice, goes by the digest of its text."""
-        parts = verifier.parts(b"", job.request) if job.request.prefix and not job.check else ()
-        for part, block in zip(parts, job.request.prefix, strict=False):
-            if part.key == job.session:
-                return next((name for name, text in prefixes.items() if text == block), digest(block))
-        return job.session.hex()
+    rows, texts = [], []
+    for job, verdict in zip(jobs, verified.verdicts, strict=True):
+        name = job.session.hex()
+        if not job.check or (job.prefill and not job.cached):
+            *shared, own = verifier.parts(job.session, job.request)
+            names = [_name(block, prefixes) for block in job.request.prefix]
+            if job.session in (keys := [part.key for part in shared]):
+                name = names[keys.index(job.session)]
+            elif not job.cached:
+                texts.append(
+                    (name, own.tokens, [(each, part.tokens) for each, part in zip(names, shared, strict=False)])
+                )
+        rows.append((name, job.prefill, job.position if job.check else None, len(verdict.tokens)))
+    return event | {"cached": verified.cached, "jobs": rows} | ({"texts": texts} if texts else {})
 
-    rows = [
-        (name(job), job.prefill, job.position if job.check else None, len(verdict.tokens))
-        for job, verdict in zip(jobs, verified.verdicts, strict=True)
-    ]
-    return event | {"cached": verified.cached, "jobs": rows}
+
+def _name(block: str, prefixes: Mapping[str, str]) -> str:
+    """A shared part that is not a named prefix, such as a notice, goes by the digest of its text."""
+    return next((name for name, text in prefixes.items() if text == block), None) or digest(block)

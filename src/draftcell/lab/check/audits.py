@@ -4,7 +4,7 @@ from pathlib import Path
 
 from draftcell.lab.check import events
 from draftcell.lab.check.caches import Caches
-from draftcell.lab.check.replies import Reply, check_ack, check_stored, open_reply
+from draftcell.lab.check.replies import TOKEN_BYTES, Reply, check_ack, check_stored, open_reply, stated_reply
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
 
@@ -25,15 +25,22 @@ def audit_tokens(path: Path, scenario: Scenario) -> Verdicts:
     return verdicts
 
 
-def audit_caches(path: Path, scenario: Scenario) -> tuple[Verdicts, dict[str, int]]:
-    """Every batch against its verifier's cache. Also gives how far each session's checks came."""
-    verdicts, replies = Verdicts(), dict[str, Reply]()
+def audit_caches(path: Path, scenario: Scenario, whole: bool) -> tuple[Verdicts, dict[str, int], set[events.Text]]:
+    """Every batch against its verifier's cache. Also gives how far each session's checks came.
+
+    A history that is not `whole` lacks requests, so this goes by what servers state of them, and gives that too.
+    """
+    verdicts, replies, stated = Verdicts(), dict[str, Reply](), set[events.Text]()
     caches = Caches(verdicts, scenario.verifiers, replies)
     for event in events.read_history(path) if scenario.verifier.prefill_token_ms else ():
         match event:
             case events.Batch():
+                for text in () if whole else event.texts:
+                    stated.add(text)
+                    replies[text.session] = stated_reply(text, event.t)
+                    caches.prefixes |= {name: "." * TOKEN_BYTES * tokens for name, tokens in text.shared}
                 caches.add(event)
-            case events.Ask():
+            case events.Ask() if whole:
                 replies.setdefault(event.session, Reply(event, scenario.seed))
             case events.Prefix():
                 caches.prefix(event)
@@ -42,4 +49,8 @@ def audit_caches(path: Path, scenario: Scenario) -> tuple[Verdicts, dict[str, in
             case events.Repair():
                 caches.repair(event)
     caches.check_sizes()
-    return verdicts, caches.produced
+    for session in (
+        () if whole else sorted({name for name, tokens in caches.produced.items() if tokens} - replies.keys())
+    ):
+        verdicts.broken("bench", scenario.duration_s, f"a verifier checked session {session} and never stated its text")
+    return verdicts, caches.produced, stated

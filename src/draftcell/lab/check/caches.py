@@ -120,7 +120,7 @@ class Caches:
 
     def finish(self, t: float, outsiders: bool) -> None:
         self.check_sizes()
-        for session in () if outsiders else sorted(self.produced.keys() - self._replies.keys()):
+        for session in () if outsiders else sorted(self.produced.keys() - self._replies.keys() - self.prefixes.keys()):
             self._verdicts.broken("bench", t, f"a batch held {session}, which is neither a session nor a prefix")
         for session, reply in self._replies.items():
             if max(reply.shown, reply.stored or 0) > self.produced.get(session, 0):

@@ -30,6 +30,8 @@ class Checker:
     Time before `waits_from_s` is not held against a wait or a share. That is for the simulator's storms of faults.
     """
 
+    whole = True  # the history has every machine's events
+
     def __init__(self, scenario: Scenario, policy: str, clock_slack_s: float = 0.0, waits_from_s: float = -inf) -> None:
         self.scenario = scenario
         self.policy = policy
@@ -55,24 +57,24 @@ class Checker:
         self._seeds: set[int] = set()
         self._now_s = -inf
         self._audited = False
+        self._stated: set[events.Text] = set()
 
     def judge(self, history: Iterable[events.Event]) -> Verdicts:
         for event in history:
             self.add(event)
         return self.finish()
 
-    def judge_file(self, path: Path) -> Verdicts:
-        """The same verdicts, with the audits made beside this pass."""
+    def read_file(self, path: Path) -> None:
+        """As `add` for each event, with the audits made beside this pass."""
         with ProcessPoolExecutor(2) as pool:
             tokens = pool.submit(audit_tokens, path, self.scenario)
-            caches = pool.submit(audit_caches, path, self.scenario)
+            caches = pool.submit(audit_caches, path, self.scenario, self.whole)
             self._audited = True
             for event in events.read_history(path):
                 self.add(event)
             self.verdicts.include(tokens.result())
-            verdicts, self._caches.produced = caches.result()
+            verdicts, self._caches.produced, self._stated = caches.result()
             self.verdicts.include(verdicts)
-        return self.finish()
 
     def add(self, event: events.Event) -> None:
         if event.t < self._now_s:
@@ -95,8 +97,7 @@ class Checker:
                 self.waits.served(event.cell, event.epoch)
                 self.tally.cells_with_shares.add(event.cell)
             case events.Notice():
-                self._notices.published(event)
-                self._caches.prefix(event)
+                self.add_notice(event)
             case events.Prefix():
                 self._prefix(event)
             case events.Ask():
@@ -133,20 +134,35 @@ class Checker:
                 else:
                     self.verdicts.broken("bench", event.t, f"session {event.session} is stored but was never asked")
 
+    def add_notice(self, notice: events.Notice) -> None:
+        self._notices.published(notice)
+        self._caches.prefix(notice)
+
     def finish(self) -> Verdicts:
+        self._close()
+        self._sum_up()
+        return self.verdicts
+
+    def _close(self) -> None:
+        """The history has ended."""
         end_s = self.scenario.duration_s
         for phone in list(self._waiting):
             self._stop_waiting(phone, end_s)
         self._batches.finish(end_s)
-        self._notices.finish()
         if self._has_cache:
-            self._caches.finish(end_s, self.outsiders)
             self._primaries.finish(end_s)
         for reply in self.replies.values():
             reads_s = (*self._reads_s[reply.cell], self._now_s)
             kept = any(reply.progress_s <= t <= self._kept_until_s(reply) for t in reads_s)
             if kept and reply.session not in self.erased:
                 check_saved(reply, self._now_s, self.verdicts)
+
+    def _sum_up(self) -> None:
+        """The checks that need every cell and every verifier."""
+        end_s = self.scenario.duration_s
+        self._notices.finish()
+        if self._has_cache:
+            self._caches.finish(end_s, self.outsiders)
         if sum(reply.stored or 0 for reply in self.replies.values()) > self._batches.most_tokens:
             self.verdicts.broken("bench", end_s, "more tokens are stored than the batches could yield")
         for gap in self._gaps():
@@ -155,7 +171,6 @@ class Checker:
             for cell, since_s, t in dark_spells(self.answered(), self.unanswered(), self.waits):
                 what = f"cell {cell} was dark: for {t - since_s:.1f} s, somebody waited and no new request got a token"
                 self.verdicts.broken("resume", t, what)
-        return self.verdicts
 
     def answered(self, phones: Container[int] | None = None) -> list[FirstWait]:
         return [wait for phone, wait in self.tally.first_tokens_s if phones is None or phone in phones]
@@ -245,7 +260,8 @@ class Checker:
         self._served_cells.add(reply.cell)
         self.waits.served(reply.cell, ack.epoch)
         self._shares.served(reply.phone, ack.t)
-        self._batches.spend(ack.t, new)
+        if self.whole:
+            self._batches.spend(ack.t, new)
         self.tally.shown(reply, ack.t, new, first)
         if self._has_cache:
             self._primaries.shown(reply, ack.t)

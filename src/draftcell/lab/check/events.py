@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from draftcell.errors import UserError
+from draftcell.protocol.limits import MAX_PROMPT_BYTES
 
 KILLS_ALL = ("power_cut", "blackout")
 KILLS = ("kill", "power_loss", "wipe", "rollback", "corrupt", *KILLS_ALL)
@@ -81,6 +82,14 @@ class BatchJob(Struct, array_like=True, gc=False):
     yielded: Annotated[int, Meta(ge=0)]
 
 
+class Text(Struct, array_like=True, frozen=True, gc=False):
+    """How many tokens a session's prompt has, and the names and tokens of the shared texts before it."""
+
+    session: str
+    prompt_tokens: Annotated[int, Meta(ge=0, le=MAX_PROMPT_BYTES)]
+    shared: tuple[tuple[str, Annotated[int, Meta(ge=0, le=MAX_PROMPT_BYTES)]], ...]
+
+
 class Batch(Base):
     server: int
     end: float
@@ -88,6 +97,7 @@ class Batch(Base):
     drafted: int
     cached: int | None = None  # these two if the verifier has a cache
     jobs: list[BatchJob] | None = None
+    texts: list[Text] = []  # that it began to prefill, as its server states them
 
     @property
     def prefilled(self) -> int:

@@ -24,6 +24,9 @@ class Notices:
         self._texts.add(notice.text)
         self._posted[notice.cell].append(notice)
 
+    def all(self) -> list[Notice]:
+        return [notice for notices in self._posted.values() for notice in notices]
+
     def asked(self, ask: Ask) -> None:
         for notice in reversed(self._posted[ask.cell]):
             if notice.name == ask.notice:

@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Mapping
 from hashlib import sha256
 
-from draftcell.lab.check.events import Ack, Ask, Stored
+from draftcell.lab.check.events import Ack, Ask, Stored, Text
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
 
@@ -67,6 +67,13 @@ def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str], target
     line = recording.lines.get(ask.prompt) if (recording := scenario.recording) else None
     shared = prefixes.get(ask.prefix or "", "") + prefixes.get(ask.notice or "", "")
     return Reply(ask, scenario.seed, shared, line.reply if line else target)
+
+
+def stated_reply(text: Text, asked_s: float, phone: int = -1, cell: int = -1) -> Reply:
+    """A session of which only lengths are known."""
+    reply = Reply(Ask(asked_s, phone, cell, text.session, "", 0, 0), 0)
+    reply.prompt_tokens, reply.shared = text.prompt_tokens, tuple(name for name, _ in text.shared)
+    return reply
 
 
 def count_ack(reply: Reply, ack: Ack) -> int:

@@ -19,7 +19,7 @@ class Verdicts(dict[Promise, Verdict]):
     def __init__(self) -> None:
         super().__init__({promise: Verdict() for promise in get_args(Promise)})
 
-    def include(self, others: "Verdicts") -> None:
+    def include(self, others: dict[Promise, Verdict]) -> None:
         for promise, other in others.items():
             verdict = self[promise]
             examples = (other.examples + verdict.examples)[:EXAMPLES_KEPT]

@@ -98,6 +98,14 @@ class Waits:
                 outage.counted_from_s = min(outage.counted_from_s, repair.t)
                 return
 
+    def replay(self, outages: list[Outage]) -> None:
+        """Take over the outages that another checker saw."""
+        for outage in outages:
+            self.fault(outage.fault)
+            ours = self.outages[-1]
+            ours.counted_from_s, ours.repaired_s = outage.counted_from_s, outage.repaired_s
+            ours.waits, ours.longest_wait_s = outage.waits, outage.longest_wait_s
+
     def cut_off_s(self, cell: int, t: float) -> float:
         """For how long the cell's phones have been dropped by faults that are not yet repaired."""
         faults = (outage.fault for outage, *_ in self._by_cell[cell] if outage.repaired_s == inf)

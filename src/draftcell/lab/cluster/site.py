@@ -34,9 +34,9 @@ def write_site(
     ports = count(first_port)
     local = fleet_for(scenario, control, ports)
     servers = tuple(replace(server, host=host) for server, host in zip(local.servers, cycle(server_hosts)))
+    hosts = _spread(scenario, shaper_hosts)
     cells = tuple(
-        replace(cell, shaper=f"{host}:{parse_address(cell.shaper or '')[1]}")
-        for cell, host in zip(local.cells, cycle(shaper_hosts))
+        replace(cell, shaper=f"{hosts[cell.id]}:{parse_address(cell.shaper or '')[1]}") for cell in local.cells
     )
     fleet = replace(local, servers=servers, cells=cells, records=RecordSettings(etcd=tuple(etcd)), secret_file="secret")
     fleet = replace(fleet, plaintext=not tls)
@@ -50,6 +50,19 @@ def write_site(
     write_secret(folder / "secret")
     write_toml(folder / SCENARIO_FILE, scenario)
     return list(_commands(scenario, fleet, folder, ports))
+
+
+def _spread(scenario: Scenario, hosts: Sequence[str]) -> dict[int, str]:
+    """Each cell's host, so that all have about as many phones. A station that is cut off takes the last for itself."""
+    phones, homes, loads, chosen = scenario.phone_counts, scenario.homes, dict.fromkeys(hosts, 0), {}
+    cut = {server for fault in scenario.faults if str(fault.kind) == "backhaul_cut" for server in fault.servers or ()}
+    own = {server: loads.popitem()[0] for server in sorted(cut)[: len(loads) - 1]}
+    for cell in sorted(scenario.cells, key=lambda cell: -ceil(phones[cell] / PHONES_A_PROCESS)):
+        if (host := own.get(homes[cell])) is None:
+            host = min(loads, key=loads.__getitem__)
+            loads[host] += phones[cell]
+        chosen[cell] = host
+    return chosen
 
 
 def _commands(scenario: Scenario, fleet: Fleet, folder: Path, ports: Iterator[int]) -> Iterator[tuple[str, str]]:
@@ -73,6 +86,7 @@ def _commands(scenario: Scenario, fleet: Fleet, folder: Path, ports: Iterator[in
         for part in range(parts):
             which = f"--cell {cell} --part {part}/{parts} --shaper {addresses}"
             yield host, command(f"phones {plan} {which} --start-at $START", f"phones{cell}-{part}")
+        yield host, command(f"readback --cell {cell}", f"stored{cell}")
 
 
 def _listen(host: str) -> str:

@@ -1,6 +1,6 @@
 """report.json: the checker's verdicts, and the figures of a run."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import accumulate, chain
 from math import ceil, inf
@@ -78,6 +78,7 @@ class Report(Struct, kw_only=True):
     goodput_tokens_s: float
     goodput_before_fault_tokens_s: float | None
     slowest_5_percent_tokens_s: float  # the 5th percentile of the phones' rates
+    slowest_5_percent_before_fault_tokens_s: float
     median_tokens_s: float
     under_5_tokens_s: float  # as a share of the phones
     seats_mean: float
@@ -88,6 +89,7 @@ class Report(Struct, kw_only=True):
     baseline_waits_over_2_s: int  # which only a baseline is allowed
     first_token_s: Times  # from the first attempt. One that was kept waiting to the end counts with that time.
     first_token_outside_faults_s: Times
+    first_token_before_fault_s: Times  # of the requests made from the warm-up to the first fault
     staff_first_token_s: Times | None = None  # these two if there are staff, who also count above
     staff_first_token_outside_faults_s: Times | None = None
     reply_s: Times
@@ -121,7 +123,17 @@ class Report(Struct, kw_only=True):
 def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clock_slack_s: float = 0.0) -> Report:
     """Check a history and measure it."""
     checker = Checker(scenario, policy, clock_slack_s)
-    verdicts = checker.judge_file(history) if isinstance(history, Path) else checker.judge(history)
+    if isinstance(history, Path):
+        checker.read_file(history)
+        checker.finish()
+    else:
+        checker.judge(history)
+    return measure(checker)
+
+
+def measure(checker: Checker) -> Report:
+    """The report of a checker that has finished."""
+    scenario, policy, verdicts = checker.scenario, checker.policy, checker.verdicts
     tally, waits = checker.tally, checker.waits
     phones = [_phone(spec, checker) for spec in checker.phones]
     by_cell = defaultdict(list)
@@ -132,6 +144,7 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
     unfinished_s = _unfinished_s(checker)
     cells = [_cell(n, by_cell[n], first_s[n], calm_s[n], unfinished_s[n], checker) for n in scenario.cells]
     rates = _rates(phones)
+    early = (_rate(spec, tally.phone_tokens_before_fault, tally.first_fault_s, checker) for spec in checker.phones)
     faults = fault_reports(waits.outages, checker.phones)
     return Report(
         held=all(verdict.held for verdict in verdicts.values()),
@@ -139,6 +152,7 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
         goodput_tokens_s=round(tally.cell_tokens.total() / _measured_s(scenario), 2),
         goodput_before_fault_tokens_s=_before_fault(tally.tokens_before_fault.total(), checker),
         slowest_5_percent_tokens_s=_percentile(rates, 5),
+        slowest_5_percent_before_fault_tokens_s=_percentile([rate for rate in early if rate is not None], 5),
         median_tokens_s=_percentile(rates, 50),
         under_5_tokens_s=round(sum(rate < READING_TOKENS_S for rate in rates) / max(len(rates), 1), 4),
         seats_mean=round(sum(cell.seats_mean for cell in cells), 1),
@@ -149,6 +163,9 @@ def assess(history: Iterable[Event] | Path, scenario: Scenario, policy: str, clo
         baseline_waits_over_2_s=waits.excused,
         first_token_s=Times.of([*chain(*first_s.values())]),
         first_token_outside_faults_s=Times.of([*chain(*calm_s.values())]),
+        first_token_before_fault_s=_spread(
+            wait for wait in firsts if scenario.warmup_s <= wait[1] < tally.first_fault_s
+        ),
         staff_first_token_s=_spread(staff) if scenario.has_staff else None,
         staff_first_token_outside_faults_s=_spread(_outside_faults(staff, checker)) if scenario.has_staff else None,
         reply_s=Times.at_least([*chain(*tally.reply_times_s.values())], [*chain(*unfinished_s.values())]),
@@ -241,10 +258,14 @@ def _percentile(rates: list[float], percent: int) -> float:
     return round(float(np.percentile(rates, percent)), 3) if rates else 0.0
 
 
+def _rate(spec: PhoneSpec, tokens: Counter[int], until_s: float, checker: Checker) -> float | None:
+    scenario = checker.scenario
+    stay_s = min(checker.tally.left_s.get(spec.phone, inf), until_s) - max(spec.join_s, scenario.warmup_s)
+    return round(tokens[spec.phone] / stay_s, 3) if stay_s >= min(LEAST_STAY_S, _measured_s(scenario)) else None
+
+
 def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
-    scenario, tally = checker.scenario, checker.tally
-    stay_s = min(tally.left_s.get(spec.phone, inf), scenario.duration_s) - max(spec.join_s, scenario.warmup_s)
-    counts = stay_s >= min(LEAST_STAY_S, _measured_s(scenario))
+    tally = checker.tally
     return PhoneReport(
         phone=spec.phone,
         cell=spec.cell,
@@ -252,7 +273,7 @@ def _phone(spec: PhoneSpec, checker: Checker) -> PhoneReport:
         agreement=spec.agreement,
         channel=spec.channel,
         round_trip_ms=spec.round_trip_ms,
-        tokens_s=round(tally.phone_tokens[spec.phone] / stay_s, 3) if counts else None,
+        tokens_s=_rate(spec, tally.phone_tokens, checker.scenario.duration_s, checker),
         refusals=tally.refusals[spec.phone],
     )
 

@@ -42,7 +42,8 @@ def _figures(report: Report) -> Table:
     table.add_row("Goodput", f"[bold]{report.goodput_tokens_s:,.0f} tokens/s[/] under {report.policy}")
     if report.faults and report.goodput_before_fault_tokens_s is not None:
         before = f"{report.goodput_before_fault_tokens_s:,.0f} tokens/s, {report.refusals_before_fault:,} refusals"
-        table.add_row("Before any fault", before)
+        slowest, first = report.slowest_5_percent_before_fault_tokens_s, report.first_token_before_fault_s
+        table.add_row("Before any fault", f"{before}; slowest 5% {slowest:.2f}, first token p99 {first.p99:.2f} s")
     if len(report.cells) > 1:
         worst, mean = report.worst_cell, report.goodput_tokens_s / len(report.cells)
         table.add_row("Worst cell", f"{worst.goodput_tokens_s:,.0f} tokens/s in cell {worst.cell}; mean {mean:,.0f}")

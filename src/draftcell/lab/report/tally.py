@@ -6,7 +6,7 @@ from math import ceil
 from msgspec import Struct
 
 from draftcell.lab.check.darkness import FirstWait
-from draftcell.lab.check.events import Batch
+from draftcell.lab.check.events import KILLS, Batch
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.scenario.spec import Scenario
 
@@ -27,10 +27,14 @@ class Work(Struct):
 class Tally:
     def __init__(self, scenario: Scenario) -> None:
         self._from_s, self._to_s = scenario.warmup_s, scenario.duration_s
-        self.first_fault_s = min((fault.at_s for fault in scenario.faults), default=scenario.duration_s)
+        # A server that is dead for all of the measured time just makes a smaller fleet.
+        dead = [fault for fault in scenario.faults if fault.kind in KILLS and fault.at_s <= self._from_s]
+        dead = [fault for fault in dead if fault.at_s + fault.for_s >= self._to_s]
+        self.first_fault_s = min((fault.at_s for fault in scenario.faults if fault not in dead), default=self._to_s)
         self._seconds = ceil(scenario.duration_s)
         self.phone_tokens: Counter[int] = Counter()  # these two leave out the warm-up
         self.cell_tokens: Counter[int] = Counter()
+        self.phone_tokens_before_fault: Counter[int] = Counter()
         self.tokens_before_fault: Counter[int] = Counter()  # these two by cell
         self.refusals_before_fault: Counter[int] = Counter()
         self.window_tokens = [0] * ceil(scenario.duration_s / WINDOW_S)
@@ -53,6 +57,7 @@ class Tally:
                 self.cell_tokens[reply.cell] += tokens
                 if t < self.first_fault_s:
                     self.tokens_before_fault[reply.cell] += tokens
+                    self.phone_tokens_before_fault[reply.phone] += tokens
 
     def refused(self, reply: Reply, t: float) -> None:
         self.refusals[reply.phone] += 1
