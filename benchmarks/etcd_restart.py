@@ -19,8 +19,11 @@ import uvloop
 from msgspec.structs import replace
 
 from draftcell.lab.cluster.etcd import LocalEtcd
+from draftcell.models.load import load_verifier
+from draftcell.net.clock import RealClock
 from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_store
+from draftcell.server.adoption import Adoption
 from draftcell.settings import Fleet, ServerSettings
 
 CANDIDATES, ELECTORS, SWAPS, PROCESSES = 8, 3, 3, 4
@@ -34,8 +37,8 @@ async def call(method, *arguments):
 
 
 async def started(fleet, folder):
-    binding = Binding(store := open_store(fleet.records), fleet, folder, "a model")
-    await binding.start(lambda: asyncio.sleep(0))
+    binding = Binding(store := open_store(fleet.records), fleet, folder)
+    await binding.start(Adoption(folder, fleet.retention_s, fleet.model, load_verifier(fleet.model, RealClock())))
     return CellRecords(store, binding)
 
 

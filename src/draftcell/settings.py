@@ -76,6 +76,14 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     cache_mb: CacheSize = 4096
 
 
+class PilotSettings(Table, frozen=True, kw_only=True):
+    """Another model, which only some stations give."""
+
+    stations: tuple[StationName, ...]
+    servers: tuple[Name, ...] = ()  # that run it; left out, each of those stations' homes and the server after it
+    model: ModelSettings
+
+
 class OwnVerifier(Table, frozen=True, kw_only=True):
     """Where one server's verifier differs from `[model]`. None of these can change a reply."""
 
@@ -227,6 +235,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
     revoked: tuple[str, ...] = ()  # names whose tokens are refused
     origins: tuple[Origin, ...] | None = None  # of the web pages that may be phones
     model: ModelSettings = ModelSettings()
+    pilot: PilotSettings | None = None
     control: ControlSettings = ControlSettings()
     prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
     publish: dict[Name, FileName] = field(default_factory=dict)  # files for phones, such as a drafter's, by name
@@ -266,7 +275,17 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
         return next((server for server in self.servers if server.name == name), None)
 
     def model_of(self, name: str) -> ModelSettings:
-        return server.verifier.over(self.model) if (server := self.server(name)) else self.model
+        model = self.pilot.model if self.pilot and name in self.pilot_servers() else self.model
+        return server.verifier.over(model) if (server := self.server(name)) else model
+
+    def pilot_cells(self) -> list[CellSettings]:
+        return [cell for cell in self.cells if self.pilot and cell.station_name in self.pilot.stations]
+
+    def pilot_servers(self) -> tuple[str, ...]:
+        """A reply can fail over only to a verifier of its own model, so a station needs two."""
+        if self.pilot and self.pilot.servers:
+            return self.pilot.servers
+        return tuple(dict.fromkeys(name for cell in self.pilot_cells() for name in self.candidates(cell)[:2]))
 
     def url(self, address: str, scheme: Literal["ws", "http"] = "ws") -> str:
         return f"{scheme}{'s' if self.tls else ''}://{address}"
@@ -303,6 +322,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
 
 def check_addresses(fleet: Fleet) -> None:
     """For a fleet that is to run. One that is only planned needs no addresses."""
+    _check_pilot(fleet)
     taken: dict[tuple[str, int], str] = {}
     for server in fleet.servers:
         host = server.host.lower().removesuffix(".")
@@ -310,6 +330,17 @@ def check_addresses(fleet: Fleet) -> None:
             port, use = getattr(server, key), f"the {key} of {server.name}"
             if (first := taken.setdefault(("127.0.0.1" if host == "localhost" else host, port), use)) != use:
                 raise UserError(f"servers: {server.host}:{port} is both {first} and {use}")
+
+
+def _check_pilot(fleet: Fleet) -> None:
+    if fleet.pilot is None:
+        return
+    for station in sorted({*fleet.pilot.stations} - {cell.station_name for cell in fleet.cells}):
+        raise UserError(f"pilot.stations: there is no station named {station}")
+    for name in (name for name in fleet.pilot.servers if not fleet.server(name)):
+        raise UserError(f"pilot.servers: there is no server named {name}")
+    if len({*fleet.pilot_servers()}) < 2:
+        raise UserError("pilot: its model needs two servers, or no reply could survive the loss of one")
 
 
 def cell_urls(fleet: Fleet, cell: int) -> list[str]:
@@ -324,7 +355,7 @@ def load_fleet(path: Path) -> Fleet:
 
 def placed(fleet: Fleet, file: Path) -> Fleet:
     """The paths in a fleet file count from its folder, and come back absolute."""
-    at = partial(_beside, file)
+    at, pilot = partial(_beside, file), fleet.pilot
     if (riders := fleet.riders) is not None:
         riders = replace(riders, jwks=riders.jwks if riders.is_url else at(riders.jwks), ca=at(riders.ca))
     return replace(
@@ -332,6 +363,7 @@ def placed(fleet: Fleet, file: Path) -> Fleet:
         riders=riders,
         publish={name: at(path) for name, path in fleet.publish.items()},
         model=replace(fleet.model, replies=at(fleet.model.replies)),
+        pilot=pilot and replace(pilot, model=replace(pilot.model, replies=at(pilot.model.replies))),
         corpus=at(fleet.corpus),
     )
 

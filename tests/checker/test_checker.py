@@ -9,7 +9,21 @@ import pytest
 from draftcell.cli.check import check
 from draftcell.errors import UserError
 from draftcell.lab.check import merge
-from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Leave, Move, Read, Refuse, Repair, Shares, Stored
+from draftcell.lab.check.events import (
+    Ack,
+    Admit,
+    Ask,
+    Batch,
+    Fault,
+    Leave,
+    Model,
+    Move,
+    Read,
+    Refuse,
+    Repair,
+    Shares,
+    Stored,
+)
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.report.report import assess
@@ -354,3 +368,34 @@ def test_the_worst_resumes_are_grouped_and_a_standbys_return_counts_against_it()
 def test_a_rider_may_move_while_waiting_for_a_failover(target, verdicts):
     history = [*stalled(5, 9), Fault(5.5, "kill", target, 0), Shares(8, 1, 1, {"0": 0.1, "1": 0.1})]
     assert broken([*history, Move(8, 0, 1), Move(8, 1, 1)]) == verdicts
+
+
+OLD, NEW = target(2)[:38], target_reply(7, Request(PROMPT, 2, 38))
+
+
+def by_two_models(tokens, stored=None, named_at=0.0, more=()):
+    history = [*honest(), Model(named_at, 7), *more]
+    for event in history[: len(history) - len(more)]:
+        if isinstance(event, Ack) and event.session == "s0":
+            event.tokens = tokens[event.position : event.position + 2]
+        elif isinstance(event, Stored) and event.session == "s0":
+            event.tokens = stored or tokens
+    return history
+
+
+TWO_MODELS = {
+    "the old model's": (by_two_models(OLD), set()),
+    "the new model's": (by_two_models(NEW), set()),
+    "another in a cell that it left": (by_two_models(NEW, more=[Stored(21, "s0", OLD)]), set()),
+    "joined": (by_two_models(OLD[:10] + NEW[10:]), {"exact"}),
+    "joined in the store": (by_two_models(NEW, more=[Stored(21, "s0", OLD[:10] + NEW[10:])]), {"exact"}),
+    "shown again by the other": (by_two_models(OLD, more=[Ack(9.5, 0, "s0", 0, NEW[:2])]), {"exact", "once"}),
+    "only the other's is stored": (by_two_models(NEW, stored=OLD), {"saved"}),
+    "before the model was named": (by_two_models(NEW, named_at=5), {"exact"}),
+}
+
+
+@pytest.mark.parametrize("case", TWO_MODELS)
+def test_a_session_is_judged_by_the_model_of_its_first_token(case, tmp_path):
+    history, promises = TWO_MODELS[case]
+    assert broken(history) == broken(on_disk(history, tmp_path)) == promises

@@ -203,7 +203,7 @@ def test_a_hubs_riders_are_spread_over_its_cells_and_keep_theirs_when_one_is_add
     def placed(count):
         cells = tuple(CellSettings(id=number, home="a", station="Waterloo") for number in range(count))
         fleet = Fleet(servers=(ServerSettings(name="a"), ServerSettings(name="b")), cells=cells)
-        directory = Directory(fleet, "b", 1, {})
+        directory = Directory(fleet, "b", fleet.model, 1, {})
         return [directory("waterloo", f"rider{number}").cell for number in range(2000)]
 
     assert all(450 < riders < 550 for riders in Counter(placed(4)).values())
@@ -215,4 +215,4 @@ def test_phones_are_told_no_folder_and_no_plug_ins_argument(model, shown):
     fleet = Fleet(
         servers=tuple(ServerSettings(name=name) for name in "ab"), cells=CELLS, model=ModelSettings(name=model)
     )
-    assert Directory(fleet, "b", 1, {})("", "ada").model == shown
+    assert Directory(fleet, "b", fleet.model, 1, {})("", "ada").model == shown

@@ -81,12 +81,13 @@ def test_two_cells_share_a_sessions_cache_only_if_their_replies_agree(first, cac
 
 
 @pytest.mark.parametrize(
-    ("hashes", "tokens"),
-    [([crc32(array("I", REPLY[:6]))], [[7]]), ([crc32(array("I", OTHER[:6]))], [[]]), ([], [])],
-    ids=["the same text", "another text", "no hash"],
+    ("text", "engine", "tokens"),
+    [(REPLY, 1, [[7]]), (OTHER, 1, [[]]), (REPLY, 2, [[]]), (None, 1, [])],
+    ids=["the same text", "another text", "another engine", "no hash"],
 )
-def test_a_primary_believes_only_a_verdict_on_its_own_text(hashes, tokens):
-    verdicts = borrower.believed([crc32(array("I", REPLY[:6]))], Lent(0, 1, [([7], Finish.NOT_YET)], hashes))
+def test_a_primary_believes_only_a_verdict_on_its_own_text(text, engine, tokens):
+    lent = Lent(0, 1, [([7], Finish.NOT_YET)], [crc32(array("I", text[:6]))] if text else [], engine=engine)
+    verdicts = borrower.believed([crc32(array("I", REPLY[:6]))], 1, lent)
     assert [verdict.tokens for verdict in verdicts] == tokens
 
 

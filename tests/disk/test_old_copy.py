@@ -28,7 +28,7 @@ def old(clock, text=None, touched=None, mark=0, lines=FOUNDED, epoch=1, erased_b
     pieces = [OldPiece(session, touched or clock, 0, tokens, wire.Finish.NOT_YET, Head("probe", LONG))] * bool(text)
     checkpoint = OldCheckpoint([], {}, {owner("probe"): erased_before} if erased_before else {}, False)
     record = Record(epoch, epoch, Member("s0", epoch), (Member("s1", 1), Member("s2", 1)))
-    return OldCopy(0, [encode(OldEntry(record, True, clock, mark, pieces, {}, checkpoint, epoch, lines))])
+    return OldCopy(0, [encode(OldEntry(record, True, clock, mark, pieces, {}, checkpoint, epoch, lines))], engine=1)
 
 
 def converted(copy):

@@ -35,7 +35,7 @@ def misdeeds(cell, name):
         "no Hello": ([[ALIVE]], ""),
         "wrong version": ([[HELLO, 2, cell, name, 1]], "denied: "),
         "wrong cell": ([[HELLO, 1, 999, name, 1]], ""),
-        "wrong tokenizer": ([[HELLO, 1, cell, name, 2]], "denied: "),
+        "wrong tokenizer": ([[HELLO, 1, cell, name, 2], [ASK, 1, ["Hi", 2, 5]]], "denied: "),
         "no tokens": ([hello, [ASK, 1, ["Hi", 2, 0]]], "Error bad_request"),
         "too many tokens": ([hello, [ASK, 1, ["Hi", 2, 8193]]], "Error bad_request"),
         "long prompt": ([hello, [ASK, 1, ["é" * 65_537, 2, 5]]], "Error bad_request"),

@@ -1,14 +1,14 @@
-"""Real servers refuse state that another model, fleet or record store made, until the operator says otherwise."""
+"""Real servers refuse state that another fleet or record store made, and never go on with another model's reply."""
 
 import asyncio
 import shutil
 
 import pytest
 from msgspec.structs import replace
-from real_fleet import contents, real_fleet, refusal, resumed, until
+from real_fleet import first_tokens, real_fleet, refusal, resumed, until
 from tools import need
 
-from draftcell.client import Request
+from draftcell.client import RefusedError, Request
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.settings import ModelSettings, RecordSettings
@@ -35,42 +35,38 @@ def restart(fleet):
     fleet.settled("a")
 
 
-def test_no_reply_mixes_two_models_even_through_an_old_disk(tmp_path):
+@pytest.mark.parametrize("stamped", [True, False])
+def test_no_reply_mixes_two_models_even_through_an_old_disk(tmp_path, stamped):
+    async def goes_on():
+        async with fleet.client("rider", patience_s=5) as client:
+            reply = client.ask(REQUEST)
+            with pytest.raises(RefusedError, match="no verifier in reach"):
+                async for _ in reply:
+                    pass
+            return reply.tokens
+
     with real_fleet(tmp_path) as fleet:
-        seen = asyncio.run(tokens_until_killed(fleet))
+        seen, old = asyncio.run(tokens_until_killed(fleet)), fleet.settings
         shutil.copytree(tmp_path / "b", tmp_path / "old")
-        fleet.write(replace(fleet.settings, model=ModelSettings(seed=2)))
-        before = contents(tmp_path / "a"), (tmp_path / "records.sqlite").read_bytes()
-        line = refusal(fleet, "a")
-        assert "[hash, seed 1]" in line and "[hash, seed 2]" in line and "switch-model" in line
-        assert (contents(tmp_path / "a"), (tmp_path / "records.sqlite").read_bytes()) == before
-
-        assert "now [hash, seed 2], and was [hash, seed 1]" in fleet.run("switch-model").stdout
+        fleet.write(replace(old, model=ModelSettings(seed=2)))
         restart(fleet)
-        assert "nothing to switch" in fleet.run("switch-model").stdout
-        assert asyncio.run(tokens_until_killed(fleet, 60)) == target_reply(2, REQUEST)
-        shutil.rmtree(tmp_path / "b")
-        shutil.copytree(tmp_path / "old", tmp_path / "b")
-        restart(fleet)
-        assert fleet.cell("a")["sessions"] == 1
-        assert asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == "unknown_session"
-
-
-def test_old_session_files_under_a_new_stamp_are_never_continued(tmp_path):
-    with real_fleet(tmp_path) as fleet:
-        seen = asyncio.run(tokens_until_killed(fleet))
-        shutil.copytree(tmp_path / "b", tmp_path / "old")
-        fleet.write(replace(fleet.settings, model=ModelSettings(seed=2)))
-        assert fleet.run("switch-model").returncode == 0
-        restart(fleet)
+        fresh = replace(REQUEST, seed=3)
+        assert asyncio.run(first_tokens(fleet, fresh))[:20] == target_reply(2, fresh)[:20]
         for name in "abc":
             fleet.kill(name)
-        shutil.copy(tmp_path / "b/lineage.json", tmp_path / "old")
         shutil.rmtree(tmp_path / "b")
         shutil.copytree(tmp_path / "old", tmp_path / "b")
+        if not stamped:
+            (tmp_path / "b/lineage.json").unlink()
         restart(fleet)
-        assert fleet.cell("a")["sessions"] == 1
-        assert asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == "unknown_session"
+        saved = asyncio.run(goes_on())
+        assert len(seen) <= len(saved) < REQUEST.max_tokens and saved == target_reply(1, REQUEST)[: len(saved)]
+
+        fleet.kill("c")
+        fleet.write(old)
+        fleet.start("c")
+        fleet.settled("a")
+        assert seen + asyncio.run(resumed(fleet, "a", "rider", REQUEST, len(seen))) == target_reply(1, REQUEST)
 
 
 def test_lost_records_and_an_empty_first_server_lose_no_session(tmp_path):

@@ -1,20 +1,78 @@
+"""One command changes the model of real servers, while riders are being served."""
+
+import asyncio
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
 import pytest
 from msgspec.structs import replace
 from real_fleet import real_fleet, until
 
-from draftcell.server.stopping import DRAIN_WITHIN_S, LAST_CALL_S
-from draftcell.settings import ModelSettings
+from draftcell.client import Request
+from draftcell.lab.check.target import target_reply
+from draftcell.settings import ModelSettings, PilotSettings, load_fleet
 
 pytestmark = pytest.mark.cluster
 
+OLD, NEW = ModelSettings(seed=1), ModelSettings(seed=2)
 
-def test_after_a_switch_no_server_waits_for_a_drain_that_cannot_happen(tmp_path):
-    with real_fleet(tmp_path) as fleet:
-        fleet.write(replace(fleet.settings, model=ModelSettings(seed=2)))
-        assert fleet.run("switch-model").returncode == 0
-        for name in "abc":
-            fleet.servers[name].process.terminate()
-            assert fleet.servers[name].process.wait(DRAIN_WITHIN_S - LAST_CALL_S) == 0
-            fleet.start(name)
-            until(lambda: fleet.cell(name))  # noqa: B023
-        fleet.settled("a")
+
+@contextmanager
+def judged_riders(fleet):
+    """Yields the seed of the model that gave each whole reply. It raises for one that no model gave."""
+    stop, models, seeds = threading.Event(), [], itertools.count()
+
+    async def ride(name):
+        async with fleet.client(name) as client:
+            while not stop.is_set():
+                request = Request("Next train?", next(seeds), 80)
+                tokens = [token async for token in client.ask(request, new=True)]
+                (seed,) = [model.seed for model in (OLD, NEW) if target_reply(model.seed, request) == tokens]
+                models.append(seed)
+
+    async def all_ride():
+        await asyncio.gather(*map(ride, ("ada", "bo", "cy")))
+
+    def settles_on(model):
+        time.sleep(1)
+        count = len(models) + 6
+        until(lambda: riding.done() or len(models) >= count)
+        return not riding.done() and models[-3:] == [model.seed] * 3
+
+    with ThreadPoolExecutor() as pool:
+        riding = pool.submit(asyncio.run, all_ride())
+        try:
+            yield settles_on
+        finally:
+            stop.set()
+        riding.result()
+
+
+def switch(fleet, **changes):
+    fleet.write(replace(fleet.settings, edition=load_fleet(fleet.file).edition, **changes))
+    done = fleet.run("switch-model", within_s=180)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_the_whole_fleet_changes_with_a_server_dead_which_follows_when_it_returns(tmp_path):
+    with real_fleet(tmp_path, "abcde") as fleet, judged_riders(fleet) as settles_on:
+        fleet.kill("e")
+        assert settles_on(OLD)
+        assert "[hash, seed 2] runs on a, b, c" in switch(fleet, model=NEW)
+        assert settles_on(NEW)
+        fleet.start("e")
+        until(lambda: fleet.cell("e") and "seed 2" in fleet.http("e", "/status")[1])
+        assert "restarted" not in switch(fleet)
+
+
+def test_a_pilot_restarts_two_servers_and_can_be_undone(tmp_path):
+    with real_fleet(tmp_path, "abcd", workers={"a": 2}) as fleet, judged_riders(fleet) as settles_on:
+        said = switch(fleet, pilot=PilotSettings(stations=("a",), model=NEW))
+        assert "[hash, seed 2] runs on a, b\n[hash, seed 1] runs on c, d" in said
+        assert settles_on(NEW)
+        assert "seed 2" not in switch(fleet, pilot=None).rpartition("restarted")[2]
+        assert settles_on(OLD)

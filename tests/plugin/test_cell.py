@@ -123,7 +123,6 @@ def test_an_engine_whose_replies_depend_on_the_batch_never_serves(tmp_path):
     for _ in range(2):
         assert "fails its trial for exact replies" in refusal(fleet, "a")
     assert not (tmp_path / "a").exists()
-    assert "fails its trial for exact replies" in fleet.run("switch-model").stderr
     assert not (tmp_path / "records.sqlite").exists()
 
 
@@ -155,7 +154,7 @@ def test_more_riders_than_the_engine_has_sequences_take_turns(tmp_path):
         assert fleet.cell("a")["epoch"] == 1
 
 
-def test_a_server_whose_engine_has_changed_holds_its_copy_and_makes_no_token(tmp_path, monkeypatch):
+def test_an_engine_that_a_driver_has_changed_gives_no_token_to_the_others_replies(tmp_path, monkeypatch):
     def restart(name, driver):
         fleet.kill(name)
         monkeypatch.setenv("PLANTED_DRIVER", driver)
@@ -163,44 +162,16 @@ def test_a_server_whose_engine_has_changed_holds_its_copy_and_makes_no_token(tmp
 
     monkeypatch.setenv("PLANTED_DRIVER", "")
     with real_fleet(tmp_path, model=ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)) as fleet:
-        for name in "bc":
-            restart(name, "newer")
-            until(lambda: "gives other trial replies than the fleet's" in fleet.log(name))  # noqa: B023
-            fleet.settled("a")
-        assert "other trial replies" in fleet.run("status").stdout
-        asyncio.run(ride(fleet, 1, None, [(50, lambda: restart("a", ""))]))
+        asyncio.run(ride(fleet, 1, None, [(50, lambda: restart("a", "newer"))]))
+        fleet.settled("a")
+        assert "has its engine" in fleet.run("status").stdout
+        asyncio.run(ride(fleet, 2, None, [(50, lambda: fleet.kill("b"))]))
 
 
-def test_servers_that_agree_on_another_engine_than_made_their_unhashed_text_make_no_token(tmp_path, monkeypatch):
-    monkeypatch.setenv("PLANTED_DRIVER", "")
-    with real_fleet(tmp_path, model=ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)) as fleet:
-        asyncio.run(ride(fleet, 1, None, []))
-        for name in "abc":
-            fleet.kill(name)
-        for path in tmp_path.rglob("engine-replies"):
-            path.unlink()
-        for name, driver in zip("abc", ("newer", "newer", ""), strict=True):
-            monkeypatch.setenv("PLANTED_DRIVER", driver)
-            fleet.start(name)
-            if driver:
-                until(lambda: "engine differs from session" in fleet.log(name))  # noqa: B023
-        asyncio.run(ride(fleet, 1, None, []))
-
-
-@pytest.mark.parametrize("served", [False, True])
-def test_the_fleets_hash_binds_a_folder_only_once_it_holds_text(tmp_path, monkeypatch, served):
-    monkeypatch.setenv("PLANTED_DRIVER", "")
-    model = ModelSettings(name="plugin:planted:OnAnotherDriver", fixed_ms=10)
-    with real_fleet(tmp_path, "ab", model=model) as fleet:
-        if served:
-            asyncio.run(ride(fleet, 1, None, []))
-        monkeypatch.setenv("PLANTED_DRIVER", "newer")
-        for name in "ab":
-            fleet.kill(name)
-        for name in "ab":
-            fleet.start(name)
-        until(lambda: fleet.log("a").count("passed its trial") == 2 and fleet.log("a").count("listening for") == 2)
-        assert ("other trial replies than the fleet's" in fleet.log("a")) == served
+def test_a_hub_runs_a_plug_in_with_workers(tmp_path):
+    with real_fleet(tmp_path, workers={"a": 2}, model=ModelSettings(name="plugin:planted", fixed_ms=2)) as fleet:
+        assert "with 2 workers" in fleet.log("a")
+        asyncio.run(ride(fleet, 1, None, [(50, lambda: fleet.kill("a"))]))
 
 
 def test_recover_without_a_server_whose_engine_was_never_compared_serves(tmp_path, monkeypatch):

@@ -1,10 +1,7 @@
 """When a start pays for the engine's trial, counted in the batches that the engine runs."""
 
 import asyncio
-import json
-import zlib
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +10,6 @@ from draftcell.models.base import Job
 from draftcell.models.conformance import verify
 from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.net.clock import RealClock
-from draftcell.protocol.greeting import Replies
 from draftcell.protocol.phone import Request
 from draftcell.server.trial import FILE_NAME, TrialRecord
 from draftcell.settings import ModelSettings
@@ -122,35 +118,3 @@ def test_the_engines_own_restarts_after_a_hang_run_no_trial(server, caplog):
 
     assert server.start(hang) < 10
     assert caplog.text.count("the engine is starting again") == 2
-
-
-def test_a_damaged_hash_of_the_fleet_counts_as_missing_and_never_as_another(server, monkeypatch, caplog):
-    monkeypatch.setattr("draftcell.server.trial.has_sessions", lambda folder: True)
-
-    async def start():
-        (await (trial := TrialRecord(server.folder)).load_verifier(server.settings, RealClock(), "a")).close()
-        return trial.agreement
-
-    asyncio.run(start()).heard("b", Replies(1234567, 1234567))
-    assert asyncio.run(start()).replies.fleet == 1234567
-    path = server.folder / "engine-replies"
-    path.write_bytes(path.read_bytes().replace(b"1234567", b"1234566"))
-    assert asyncio.run(start()).replies.fleet == 0
-    assert "engine-replies is damaged" in caplog.text
-
-
-def test_the_fleets_hash_is_read_from_a_file_of_0_4_0(server):
-    own = started(server).replies.own
-    kept = json.loads((file := server.folder / "engine-replies").read_text()) | {"fleet": own, "agreed": own}
-    crc = zlib.crc32(msgspec.json.encode((kept["model"], own, own)))
-    file.write_text(json.dumps(kept | {"crc": crc}))
-    assert started(server).replies.fleet == own
-
-
-def started(server):
-    async def start():
-        (await (trial := TrialRecord(server.folder)).load_verifier(server.settings, RealClock(), "a")).close()
-        trial.save()
-        return trial.agreement
-
-    return asyncio.run(start())

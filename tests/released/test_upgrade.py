@@ -72,16 +72,20 @@ def test_a_servers_token_that_never_expires_is_refused(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("fleet", [1], indirect=True)
-def test_an_upgrade_with_another_model_is_refused_until_the_model_is_switched(fleet):
-    fleet.write(msgspec.structs.replace(fleet.settings, model=ModelSettings(seed=2)))
+def test_an_upgrade_with_another_model_is_refused_and_loses_nothing(fleet):
+    old = fleet.settings
+    fleet.write(msgspec.structs.replace(old, model=ModelSettings(seed=2)))
     before = contents(fleet.folder / "a"), (fleet.folder / "records.sqlite").read_bytes()
-    assert "made by another model than this server's, [hash, seed 2]" in refusal(fleet, "a")
+    assert "this server runs [hash, seed 2]. Put [model] back" in refusal(fleet, "a")
     assert (contents(fleet.folder / "a"), (fleet.folder / "records.sqlite").read_bytes()) == before
 
-    assert fleet.run("switch-model").returncode == 0
-    for name in "abc":
+    fleet.write(old)
+    for name in "ab":
         fleet.start(name)
+    fleet.opened()
+    fleet.write(msgspec.structs.replace(old, model=ModelSettings(seed=2)))
+    fleet.start("c")  # as one that was dead through both the upgrade and a change of model
     fleet.settled("a")
-    phone, request, seen = replies(fleet)[-1]
-    assert asyncio.run(resumed(fleet, "a", phone, request, len(seen))) == "unknown_session"
+    assert "none of them can go on from this copy" in fleet.log("c")
+    for phone, request, seen in replies(fleet):
+        assert seen[:-1] + asyncio.run(resumed(fleet, "a", phone, request, len(seen) - 1)) == target_reply(1, request)

@@ -133,7 +133,7 @@ def test_a_history_as_notepad_saves_it(tmp_path):
 
 def test_records_that_are_not_a_database(tmp_path):
     (tmp_path / "records.sqlite").write_text("not a database at all")
-    (fleet := tmp_path / "fleet.toml").write_text('cells = []\nservers = [{name = "a"}, {name = "b"}]')
+    (fleet := tmp_path / "fleet.toml").write_text('cells = []\nservers = [{name = "a"}, {name = "b", host = "b"}]')
     with pytest.raises(UserError, match=r"records\.sqlite: file is not a database"):
         switch_model(fleet=fleet)
 

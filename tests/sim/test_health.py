@@ -164,6 +164,7 @@ def test_denials_are_a_concern_only_while_every_phone_meets_one():
         spec = replace(sim.riders[0]._spec, phone="stranger")
         link = sim.stations[0].dial(spec, sim.fleet.phone_url(sim.fleet.server("s0")), Probe(sim, sim.machines["s1"]))
         link.send(wire.encode(wire.Hello(wire.VERSION, 0, "stranger", tokenizer=77)))
+        link.send(wire.encode(wire.Ask(1, LONG)))
         sim.run_for(0.5)
 
     deny()

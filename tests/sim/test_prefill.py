@@ -445,7 +445,7 @@ def test_a_reply_that_no_helper_can_take_waits_for_one(cache):
     sim.run_until(lambda: service(sim).scheduler.running == 6, 10, "all to be admitted")
     runners = [standby.node.resources.loop.runner for standby in sim.members()[1:]]
     for runner in runners:
-        runner.objection = lambda: "its engine makes no tokens"
+        runner.may_help = lambda now, since: False
     sim.run_for(1)
     failed = fail_on(sim.primary(), request)
     sim.run_for(20)  # so the standbys have archived it
@@ -455,7 +455,8 @@ def test_a_reply_that_no_helper_can_take_waits_for_one(cache):
         for s in service(sim).scheduler.seats.by_number.values()
         if s.session and s.session.head.request == request
     )
-    runners[1].objection, saved = str, len(session.tokens)
+    del runners[1].may_help
+    saved = len(session.tokens)
     sim.run_for(5)
     assert not errors and len(session.tokens) > saved
 

@@ -3,7 +3,6 @@
 import asyncio
 import errno
 import os
-import shutil
 import subprocess
 from contextlib import AsyncExitStack, asynccontextmanager
 
@@ -11,18 +10,18 @@ import pytest
 import trustme
 import uvloop
 from certificates import local_tls
-from folders import files_bytes, fill, piece, reopened
 from msgspec.structs import replace
 from real_fleet import contents
 from tools import need
 
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
-from draftcell.protocol.phone import session_id
+from draftcell.models.standin.hashed import HashVerifier
 from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_registry, open_store
 from draftcell.records.lineage import read_stamp
 from draftcell.records.store import StoreError
+from draftcell.server.adoption import Adoption
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings
 
 
@@ -36,9 +35,9 @@ def in_file(path):
 
 
 class Server:
-    def __init__(self, fleet, folder, model):
+    def __init__(self, fleet, folder):
         store = open_store(fleet.records)
-        self.binding = Binding(store, fleet, folder, model)
+        self.binding = Binding(store, fleet, folder)
         self.records = CellRecords(store, self.binding)
 
     async def call(self, method, *arguments):
@@ -51,10 +50,10 @@ class Server:
 async def starter():
     async with AsyncExitStack() as stack:
 
-        async def start(fleet, folder, model="first"):
-            server = Server(fleet, folder, model)
+        async def start(fleet, folder):
+            server = Server(fleet, folder)
             stack.push_async_callback(server.records.close)
-            await server.binding.start(lambda: asyncio.sleep(0))
+            await server.binding.start(Adoption(folder, 900, fleet.model, HashVerifier(fleet.model, None)))
             return server
 
         yield start
@@ -77,8 +76,6 @@ def test_another_fleets_folder_and_records_are_refused(tmp_path):
             await start(ours, tmp_path / "x")
         with pytest.raises(UserError, match=f"of fleet {ids[0]}, which has the server one-a.*such as two-a"):
             await start(replace(theirs, records=ours.records), tmp_path / "empty")
-        with pytest.raises(UserError, match=r"\[first\], and this server runs \[second\]"):
-            await start(ours, tmp_path / "empty", "second")
         assert contents(tmp_path) == before
 
         (tmp_path / "ours").unlink()
@@ -88,31 +85,6 @@ def test_another_fleets_folder_and_records_are_refused(tmp_path):
             UserError, match=f"{ids[0]}, and the records are of fleet {successor.binding.lineage.fleet}"
         ):
             await start(ours, tmp_path / "a")
-
-    run(script)
-
-
-def test_a_switch_outlasts_a_restored_store_and_stops_the_old_servers(tmp_path):
-    async def script(start):
-        file = tmp_path / "records"
-        fleet = fleet_on(in_file(file))
-        old = await start(fleet, tmp_path / "a")
-        (tmp_path / "a/entries.sqlite").write_text("old sessions")
-        shutil.copy(file, tmp_path / "backup")
-        async with open_registry(fleet) as registry:
-            await registry.switch_model("second")
-        with pytest.raises(StoreError):
-            await old.call("swap", 0, None, b"old")
-        with pytest.raises(StoreError, match=r"\[second\], and this server runs \[first\]"):
-            await old.call("read", 0)
-
-        new = await start(fleet, tmp_path / "b", "second")
-        (tmp_path / "backup").replace(file)
-        assert await new.call("read", 0) is None
-        async with open_registry(fleet) as registry:
-            assert (await registry.switch_model("first")).model == "second"
-        await start(fleet, tmp_path / "a")
-        assert not (tmp_path / "a/entries.sqlite").exists()
 
     run(script)
 
@@ -251,76 +223,6 @@ def test_a_running_server_follows_a_new_etcd_only_once_it_is_adopted(tmp_path):
             assert await server.call("swap", 0, None, b"a") is True
 
     need("etcd")
-    run(script)
-
-
-async def switch(fleet, model):
-    async with open_registry(fleet) as registry:
-        await registry.switch_model(model)
-
-
-async def serve_one(server, folder):
-    """Returns the one session that the folder then holds."""
-    made = piece(1)
-    made.session = session_id(made.head.phone, made.head.request, server.binding.lineage.generation)
-    await asyncio.to_thread(fill, folder, [made])
-    return {made.session: made}
-
-
-@pytest.mark.parametrize("stamp", ["missing", "damaged", "from before the switch"])
-def test_the_sessions_of_a_switched_fleet_outlast_their_stamp(tmp_path, stamp):
-    async def script(start):
-        fleet, folder = fleet_on(in_file(tmp_path / "records")), tmp_path / "a"
-        await start(fleet, folder)
-        old = (folder / "lineage.json").read_bytes()
-        await switch(fleet, "second")
-        sessions = await serve_one(await start(fleet, folder, "second"), folder)
-        (folder / "lineage.json").unlink()
-        if stamp != "missing":
-            (folder / "lineage.json").write_bytes(old[:-9] if stamp == "damaged" else old)
-        server = await start(fleet, folder, "second")
-        assert await asyncio.to_thread(reopened, folder) == sessions
-        assert read_stamp(folder).lineage == server.binding.lineage
-
-    run(script)
-
-
-@pytest.mark.parametrize(("stamped", "model"), [(True, "second"), (False, "second"), (True, "first")])
-def test_old_sessions_are_deleted_only_if_their_stamp_names_another_model(tmp_path, stamped, model):
-    async def script(start):
-        fleet, folder = fleet_on(in_file(tmp_path / "records")), tmp_path / "a"
-        await serve_one(await start(fleet, folder), folder)
-        await switch(fleet, "second")
-        await switch(fleet, model)
-        if not stamped:
-            (folder / "lineage.json").unlink()
-        await start(fleet, folder, model)
-        assert await asyncio.to_thread(reopened, folder) == {}
-        assert (b"<prompt 1>" in files_bytes(folder)) == ((stamped, model) != (True, "second"))
-
-    run(script)
-
-
-@pytest.mark.parametrize("mended_by", ["a start", "adopting again"])
-def test_a_store_that_is_adopted_from_a_folder_that_missed_a_switch_loses_nothing(tmp_path, mended_by):
-    async def script(start):
-        fleet, folder = fleet_on(in_file(tmp_path / "records")), tmp_path / "a"
-        missed = (await start(fleet, tmp_path / "b")).binding.lineage
-        await switch(fleet, "second")
-        current = await start(fleet, folder, "second")
-        sessions = await serve_one(current, folder)
-        (tmp_path / "records").unlink()
-        async with open_registry(fleet) as registry:
-            await registry.adopt(replace(missed, revision=current.binding.lineage.revision))  # so, at a later time
-            with pytest.raises(UserError, match="do not switch again"):
-                await start(fleet, tmp_path / "b", "second")
-            if mended_by == "adopting again":
-                assert (await registry.adopt(current.binding.lineage)).model == "second"
-        for name in "ab":
-            lineage = (await start(fleet, tmp_path / name, "second")).binding.lineage
-            assert lineage.generation == current.binding.lineage.generation
-        assert await asyncio.to_thread(reopened, folder) == sessions
-
     run(script)
 
 

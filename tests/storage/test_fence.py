@@ -24,24 +24,24 @@ def call(tmp_path, monkeypatch):
 
 
 def test_no_server_or_command_changes_a_store_that_a_later_release_has_used(call, tmp_path):
-    first, _ = call("0.9.0", "join", "model", None, True)
-    later, _ = call("0.10.0", "join", "model", None, True)
+    first, _ = call("0.9.0", "join", None, True)
+    later, _ = call("0.10.0", "join", None, True)
     assert (later.fleet, later.generation, later.store) == (first.fleet, first.generation, first.store)
     before = (tmp_path / "records").read_bytes()
-    for arguments in [("join", "model", None, True), ("switch_model", "other"), ("adopt", first)]:
+    for arguments in [("join", None, True), ("adopt", first)]:
         with pytest.raises(UserError, match=r"upgraded to draftcell 0\.10\.0, and this is 0\.9\.0"):
             call("0.9.0", *arguments)
-    assert call("0.10.0", "join", "model", None, True)[0] == later
+    assert call("0.10.0", "join", None, True)[0] == later
     assert (tmp_path / "records").read_bytes() == before
 
 
 def test_a_snapshot_from_before_the_upgrade_is_fenced_again(call, tmp_path):
-    call("0.9.0", "join", "model", None, True)
+    call("0.9.0", "join", None, True)
     snapshot = (file := tmp_path / "records").read_bytes()
-    stamp = Stamp(call("0.10.0", "join", "model", None, True)[0], str(file.resolve()))
+    stamp = Stamp(call("0.10.0", "join", None, True)[0], str(file.resolve()))
     file.write_bytes(snapshot)
     with pytest.raises(UserError, match="upgraded"):
-        call("0.9.0", "join", "model", stamp, False)
-    call("0.10.0", "join", "model", stamp, False)
+        call("0.9.0", "join", stamp, False)
+    call("0.10.0", "join", stamp, False)
     with pytest.raises(UserError, match="upgraded"):
-        call("0.9.0", "join", "model", None, True)
+        call("0.9.0", "join", None, True)

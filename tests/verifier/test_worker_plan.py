@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-from draftcell.errors import UserError
 from draftcell.server.station.plan import plan_workers, usable_cores
 from draftcell.settings import CellSettings, Fleet, ModelSettings, OwnVerifier, ServerSettings
 
@@ -37,10 +36,8 @@ def test_workers_follow_cells_cores_and_the_verifier(name, hub_cells, cores, cou
     assert workers.count == count == len({workers.of(8 * n) for n in range(hub_cells)})
 
 
-def test_a_plug_in_engine_has_no_workers():
-    assert plan_workers(fleet(4, "plugin:mine"), "hub", 32).count == 1
-    with pytest.raises(UserError, match="runs as one process"):
-        plan_workers(fleet(4, "plugin:mine"), "hub", 32, 2)
+def test_a_plug_in_engine_has_workers_too():
+    assert plan_workers(fleet(4, "plugin:mine"), "hub", 32).count == 4
 
 
 def test_the_tightest_quota_above_a_process_limits_its_cores(tmp_path, monkeypatch):

@@ -20,6 +20,8 @@ from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 
+NAMED = 3  # verifiers of a session's engine, since its new cell may have none nearby
+
 
 class Departures:
     """Owns the questions that this server could not answer when they came."""
@@ -60,6 +62,8 @@ class Departures:
         if sure and session is not None and session.head.phone == fetch.phone:
             answer.piece = replace(session.piece(0), touched=0, rank=(0, 0))  # they mean nothing in another cell
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
+            own = [context.me.name] * (session.engine == self._resources.prefill.engine)
+            answer.verifiers = [*own, *(helper.name for helper in service.engines.verifiers(session.engine))][:NAMED]
         if fetch.detour and fetch.asker not in ("", sender):
             context.send(sender, replace(answer, cell=context.cell, onward=(fetch.asker, fetch.for_cell)))
         else:

@@ -4,9 +4,9 @@ from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from draftcell import __version__
-from draftcell.cell.agreement import Agreement
-from draftcell.cell.audit import Audit
 from draftcell.cell.cell import Cell
 from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
@@ -35,6 +35,7 @@ from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasure
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
+from draftcell.protocol.engines import Engine
 from draftcell.protocol.greeting import VERSION, Greeting
 from draftcell.protocol.lending import Borrow, Lent, Need, Offer, Warm
 from draftcell.protocol.limits import SEAT_KEPT_S
@@ -47,7 +48,7 @@ from draftcell.replication.standby import Standby
 from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owners
-from draftcell.settings import CellSettings, Fleet
+from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
 CALM_TICK_S = 2 * TICK_S  # on a busy server with nothing else under way
@@ -71,6 +72,7 @@ class Node:
         on_batch: OnBatch | None = None,
         former: FormerCandidates | None = None,
         worker: tuple[Workers, int] = (ONE, 0),
+        model: ModelSettings | None = None,
     ) -> None:
         """`start` is positive, and differs between any two processes of a server. `worker` says which this is."""
         self.me = Member(name, start)
@@ -99,7 +101,10 @@ class Node:
         self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))
         runner = SliceRunner(share, clock) if share else BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, cost.cpu, clock)
-        self.resources = Resources(fleet, network, verifier, cost, loop, prefill, lender, self._listener, Stalls(clock))
+        parts = cost, loop, prefill, lender, self._listener, Stalls(clock)
+        self.resources = Resources(fleet, network, verifier, *parts, model or fleet.model_of(name))
+        self.resources.fingerprints = self._peers.fingerprints
+        self._piloted = False  # its model has been a pilot's
         self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.round_trips_s = self._peers.steady_trips_s
@@ -113,6 +118,7 @@ class Node:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
         self.resources.fleet, self.resources.surviving = fleet, surviving(fleet)
         self.resources.prefill.cache.retention_s = fleet.retention_s
+        self._place_engine(fleet)
         links = (link for cell in self.cells.values() for link in cell.links())
         self._listener.rename(fleet.prefixes, links)
         self._peers.reload(fleet)
@@ -130,19 +136,21 @@ class Node:
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
                 self._hold(settings)
 
+    def _place_engine(self, fleet: Fleet) -> None:
+        """A pilot's model stays one until it becomes the fleet's. So no cell gives it once the pilot is undone."""
+        resources, name, verifier = self.resources, self.me.name, self.resources.verifier
+        resources.pilot_cells, resources.pilot_servers = (
+            {cell.id for cell in fleet.pilot_cells()},
+            fleet.pilot_servers(),
+        )
+        self._piloted |= name in resources.pilot_servers and resources.model == fleet.model_of(name)
+        pilot = self._piloted and resources.model != replace(fleet, pilot=None).model_of(name)
+        self.lender.engine = Engine(resources.prefill.engine, verifier.obeys, verifier.context_tokens, pilot)
+
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""
         self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
         self.fleet_id, self.resources.generation = fleet, generation
-
-    def compare_engines(self, agreement: Agreement) -> None:
-        """Call before any link opens. From then on the verifier works only while the agreement has no objection."""
-        self._peers.agreement = agreement
-        agreement.holds_text = lambda: any(copy.table for copy in self.copies.values())
-        self.resources.loop.runner.objection = lambda: agreement.objection
-        agreement.auditing = self.resources.loop.auditing = Audit(
-            agreement, self.copies, self.resources, self._clock
-        ).pending
 
     def drain(self, stopping: bool = False) -> None:
         """Move this server's work to the others. `drained` says when that is done."""
@@ -165,14 +173,18 @@ class Node:
         return not self._helping() and all(cell.replica.spare for cell in self.cells.values())
 
     def _helping(self) -> bool:
-        """Other servers' sessions depend on its cache, or on its phones' links."""
+        """Other servers' sessions depend on its cache or its engine, or on its phones' links."""
         now = self._clock.time()
         hosting = self.resources.prefill.needed and self.lender.texts.live(now) > 0
-        return hosting or any(cell.relay.bridging(now) for cell in self.cells.values())
+        return hosting or self.lender.texts.kept(now) or any(cell.relay.bridging(now) for cell in self.cells.values())
 
     def running_out(self) -> bool:
-        """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s."""
-        return any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
+        """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s.
+
+        Or it is among the last verifiers of their engine.
+        """
+        unsafe = any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
+        return unsafe or self.lender.texts.kept(self._clock.time())
 
     def discard(self) -> None:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""
@@ -215,7 +227,10 @@ class Node:
         cells, found = [cell.status() for cell in self.cells.values()], self.concerns()
         problem = found[0].text if found and found[0].outage else ""
         draining, helping = self.resources.draining, self._helping()
-        return ServerStatus(self.me.name, self.me.start, draining, problem, cells, found, "", helping, __version__)
+        status = ServerStatus(self.me.name, self.me.start, draining, problem, cells, found, "", helping, __version__)
+        status.engine = self.resources.verifier.fingerprint
+        status.outdated = self.resources.model != self.resources.fleet.model_of(self.me.name)
+        return status
 
     def stored(self, cell_id: int) -> list[StoredSession] | None:
         """Every session of a cell that this server is serving."""
@@ -322,8 +337,6 @@ class Node:
             self._peers.send(name, message)
 
     def _may_help(self) -> bool:
-        if self._peers.agreement.in_doubt:
-            return False  # it would go on with replies that it has no copy of, and so cannot check
         stalls = self.resources.stalls
         return self.resources.loop.runner.may_help(self._clock.time(), stalls.woke_at) and not stalls.stalling
 

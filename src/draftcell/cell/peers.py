@@ -14,16 +14,15 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from draftcell.cell.agreement import Agreement
 from draftcell.cell.link_texts import LinkTexts
 from draftcell.cell.peer_checks import sound
 from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
-from draftcell.protocol.greeting import Echo, Greeting, Replies, echoes, greetings
+from draftcell.protocol.greeting import Echo, Greeting, echoes, greetings
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import logger
-from draftcell.replication.timing import ABSENT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.settings import Fleet
 
 REDIAL_S = 0.9 * HEARTBEAT_S  # so that each of a primary's calls may dial
@@ -36,8 +35,6 @@ SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "contr
 KEPT_TRIPS, STEADY_TRIPS = 8, 3
 MOST_DISPLACED = 1000
 OTHER_RELEASE = "servers of one fleet must run the same release of draftcell, and not {} beside {}"
-OTHER_MODEL = "servers of one fleet must run the same model"
-OTHER_REPLIES = "servers of one fleet must run engines that give the same replies"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
 OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
 
@@ -73,7 +70,7 @@ class Peers:
         self.own = process_name(greeting.sender.name, greeting.worker)
         self.workers = {greeting.sender.name: greeting.workers}  # of each server, as it last said
         self.processes: dict[Member, str] = {}  # those in `newest`
-        self.agreement = Agreement()
+        self.fingerprints: dict[str, str] = {}  # of each server's engine, likewise
         self.clock = clock
         self.receive = receive
         self.lost = lost
@@ -88,7 +85,6 @@ class Peers:
         self.network = network
         self._dialled_at: dict[str, float] = {}
         self._links = count(1)
-        self._compare_at = 0.0
         self.reload(fleet)
 
     def reload(self, fleet: Fleet) -> None:
@@ -126,8 +122,6 @@ class Peers:
             return f"{ours.sender.name} answers at that address", f"it dialled {theirs.to}"
         if theirs.release != ours.release:
             return OTHER_RELEASE.format(theirs.release, ours.release), f"it runs {theirs.release}"
-        if theirs.model != ours.model:
-            return OTHER_MODEL, f"it runs {theirs.model}, and this one {ours.model}"
         if theirs.fleet and ours.fleet != theirs.fleet:
             return OTHER_FLEET, f"it is of {theirs.fleet}, and this one of {ours.fleet}"
         if sender in self.displaced and sender not in self.processes:
@@ -136,20 +130,7 @@ class Peers:
             outbound = self.outbound.get(process) or self._dial(process)
             if outbound is None or outbound.start != sender.start:
                 return OTHER_PROCESS, "stop the one that runs elsewhere"
-        if not self.heard(sender.name, theirs.replies):
-            return OTHER_REPLIES, "its data folder and this one's were settled on different replies of the same model"
         return None
-
-    def heard(self, name: str, theirs: Replies | None) -> bool:
-        """Like `Agreement.heard`. Once this server gives up its hash, the links that rested on it are closed."""
-        before = self.agreement.replies
-        agreed = self.agreement.heard(name, theirs)
-        if before and (ours := self.agreement.replies) and before.fleet not in (0, ours.fleet):
-            ends: list[Inbound | Outbound] = [*self.inbound.values(), *self.outbound.values()]
-            for end in ends:
-                end.link.close(OTHER_REPLIES)
-                end.closed(OTHER_REPLIES)
-        return agreed
 
     def failed(self, name: str, reason: str) -> None:
         now, before = self.clock.time(), self.failures.get(name)
@@ -167,7 +148,6 @@ class Peers:
         return outbound
 
     def tick(self, now: float, elapsed_s: float) -> None:
-        self._compare_engines(now)
         for inbound in self.inbound.values():
             if now >= inbound.poke_at:
                 inbound.poke_at = inf
@@ -180,15 +160,6 @@ class Peers:
                 if outbound.expecting:
                     self.failed(outbound.name, "no answer in time")
 
-    def _compare_engines(self, now: float) -> None:
-        """A greeting's echo has the other server's hash. A link that is in use brings that anyway."""
-        self.agreement.review(self.fleet.server)
-        if now >= self._compare_at:
-            self._compare_at = now + ABSENT_S
-            for name in self.agreement.to_ask():
-                if name not in self.outbound:
-                    self._dial(name, lasting=False)
-
     def _dial(self, process: str, lasting: bool = True) -> "Outbound | None":
         name, _, worker = process.partition("/")
         server, now = self.fleet.server(name), self.clock.time()
@@ -196,7 +167,7 @@ class Peers:
             return None
         self._dialled_at[process] = now
         outbound = self.outbound[process] = Outbound(self, process, self.fleet.peer_url(server), lasting)
-        greeting = replace(self.greeting, link=next(self._links), to=name, replies=self.agreement.replies)
+        greeting = replace(self.greeting, link=next(self._links), to=name)
         greeting.to_worker = int(worker or 0)
         outbound.send(peer.encode(greeting))
         for message in self.opening():
@@ -246,9 +217,6 @@ class Outbound:
             return
         if echo is None or not 0 < echo.received - self._echoed <= len(self._sent_at):
             return
-        if not peers.heard(self.name, echo.replies) and (inbound := peers.inbound.get(self._process)):
-            inbound.link.close(OTHER_REPLIES)  # it was greeted before the two had settled
-            inbound.closed(OTHER_REPLIES)
         covered = [self._sent_at.popleft() for _ in range(echo.received - self._echoed)]
         self._echoed, self.start, self.settings = echo.received, echo.start, echo.settings or self.settings
         peers.trips_s.setdefault(self.name, deque(maxlen=KEPT_TRIPS)).append(peers.clock.time() - covered[-1])
@@ -278,7 +246,6 @@ class Inbound:
         self._received = 0
         self._texts = LinkTexts()
         self._told: dict[str, int] | None = None
-        self._told_replies: Replies | None = None
 
     def received(self, data: bytes) -> None:
         peers = self._peers
@@ -294,13 +261,12 @@ class Inbound:
             self._greeted(message)
         if self._sender is None:
             return
-        if now >= self._echo_at or self._told_replies is not peers.agreement.replies:
+        if now >= self._echo_at:
             # After a stall this answers an old message, which would pass for distance. So a fresh one is echoed too.
             self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
-            replies = self._told_replies = peers.agreement.replies
             workers = None if news is None else peers.greeting.workers
-            self.link.send(peer.encode(Echo(self._received, news, peers.greeting.sender.start, replies, workers)))
+            self.link.send(peer.encode(Echo(self._received, news, peers.greeting.sender.start, workers)))
         if not isinstance(message, Greeting):
             peers.receive(self._sender, message)
 
@@ -326,6 +292,7 @@ class Inbound:
             peers.displaced.append(member)
             peers.processes.pop(member, None)
         peers.learn(sender.name, greeting.workers)
+        peers.fingerprints[sender.name] = greeting.model
         self._sender, peers.newest[process], peers.processes[sender] = sender, (sender, greeting.link), process
         older, peers.inbound[process] = peers.inbound.get(process), self
         if older is not None:

@@ -34,11 +34,11 @@ COUNT_BYTES = 4
 BRIDGED_S = 15.0  # for which a drain waits for bridged phones; a client gives one handshake 12 s
 NO_LINK = 0  # for an event that is about a phone, and none of its links
 
-openings = msgspec.msgpack.Decoder(tuple[Grant, str])
+openings = msgspec.msgpack.Decoder(tuple[Grant, str, int])
 
 
 class Event(IntEnum):
-    OPEN = 0  # with the phone's grant and address
+    OPEN = 0  # with the phone's grant, address and tokenizer
     MESSAGE = 1  # the primary's begin with their count, since a link between servers can be replaced and lose some
     PING = 2  # with a serial, which comes back once the phone has answered
     PAUSE = 3
@@ -115,7 +115,7 @@ class Relay:
         if self.primary is not None and self.primary.name != self._context.me.name and not connection.relayed:
             number = self._numbers.get(connection) or next(self._count)
             self._numbers[connection], self._connections[number] = number, connection
-            self._tell(number, Event.OPEN, peer.encode((connection.grant, connection.address)))
+            self._tell(number, Event.OPEN, peer.encode((connection.grant, connection.address, connection.tokenizer)))
 
     def end(self, connection: PhoneConnection) -> None:
         if (number := self._numbers.pop(connection, None)) is not None:
@@ -256,9 +256,9 @@ class RelayedPhones:
             if sender.name == name:
                 connection.close("the primary has lost this server")
 
-    def _open(self, sender: Member, number: int, grant: Grant, address: str) -> None:
+    def _open(self, sender: Member, number: int, grant: Grant, address: str, tokenizer: int) -> None:
         tell = partial(self._courier.tell, sender.name, number)
         link = RelayedLink(address, tell, partial(self._links.pop, (sender, number)))
         connection = PhoneConnection(self._listener, link)
         self._links[sender, number] = link, connection
-        self._listener.adopt(connection, self._cell, grant, sender.name)
+        self._listener.adopt(connection, self._cell, grant, tokenizer, sender.name)

@@ -1,8 +1,8 @@
 """All that a server does for a cell's phones during one epoch as its primary."""
 
 from collections import deque
-from collections.abc import Container, Iterable
-from dataclasses import dataclass
+from collections.abc import Container, Iterable, Sequence
+from dataclasses import dataclass, field
 from statistics import median
 from typing import TYPE_CHECKING
 
@@ -12,6 +12,7 @@ from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Load, Plight
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
+from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.helpers import Helpers, pool
 from draftcell.engine.lending.lender import Lender
@@ -36,7 +37,7 @@ from draftcell.protocol.limits import FLOOR_SHARE, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
-from draftcell.settings import CellSettings, Fleet
+from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.uplink.shares import ShareTable
 
 if TYPE_CHECKING:
@@ -60,9 +61,13 @@ class Resources:
     lender: Lender
     listener: PhoneListener
     stalls: Stalls
+    model: ModelSettings  # as it was loaded, whatever the fleet file says now
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
-    generation: int = 0  # of the fleet's model
+    generation: int = 0  # see `Lineage`
+    fingerprints: dict[str, str] = field(default_factory=dict)  # of the other servers' engines, as they last said
+    pilot_cells: Container[int] = ()
+    pilot_servers: Sequence[str] = ()
     surviving: float = 1.0  # `capacity.surviving` of the fleet
     corpus: "Corpus | None" = None
 
@@ -146,7 +151,8 @@ class Service:
         )
         loads = self._seats_elsewhere, lambda: resources.lender.hosted
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, resources.shape)
-        self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room)
+        self.engines = engines.Engines(placement, self.helpers, self._among_engines)
+        self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
@@ -158,6 +164,8 @@ class Service:
         now = self._context.clock.time()
         for text in self.scheduler.placement.texts.values():
             self._resources.lender.texts.keep(self._context.cell, text, now)
+        needed = self._resources.prefill.engine in self.scheduler.placement.needed_engines()
+        self._resources.lender.texts.count_on(self._context.cell, needed and not self.engines.usual, now)
         self.session_manager.close(now)
         self._resources.prefill.budget.refresh(now)
         self.scheduler.outbox.close()
@@ -275,8 +283,22 @@ class Service:
         reserve = self.primary.membership.record.reserve is not None
         return Surroundings(standbys, lenders, homes, others_s, own, self.scheduler.running, most, reserve)
 
+    def _among_engines(self) -> engines.Reach:
+        resources = self._resources
+        own, standbys = resources.verifier.fingerprint, self.primary.membership.record.names[1:]
+        mixed = any(resources.fingerprints.get(name) not in (None, "", own) for name in standbys)
+        state = resources.draining, self._context.cell in resources.pilot_cells, mixed
+        return engines.Reach(resources.lender.engine, *state, self._nearby, resources.pilot_servers)
+
+    def _nearby(self) -> list[str]:
+        fleet, candidates = self._resources.fleet, self._context.candidates
+        return pool([server.name for server in fleet.servers], candidates[0]) if fleet.lend else candidates
+
     def _seats_elsewhere(self) -> int:
-        return self._resources.sessions() - len(self.scheduler.seats)
+        """With caches, the guard counts guests. Without lending, `Capacity` does."""
+        resources = self._resources
+        guests = resources.lender.hosted * (resources.fleet.lend and not resources.prefill.needed)
+        return resources.sessions() - len(self.scheduler.seats) + guests
 
     def _shares_applied(self) -> None:
         self.session_manager.starts.advance(self._context.clock.time())

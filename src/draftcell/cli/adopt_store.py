@@ -21,14 +21,13 @@ def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
     Parameters
     ----------
     data
-        The data folder of any server of the fleet, which may be running. It says which fleet this is, and which model.
-        If that server missed a switch of the model, run this again with the folder of one that did not.
+        The data folder of any server of the fleet, which may be running. It says which fleet this is.
     """
     stamp = read_stamp(data)
     if stamp is None:
         raise UserError(f"{data}: no server has used this as its data folder")
     lineage = asyncio.run(_adopt(load_fleet(fleet), stamp.lineage))
-    print(f"the records of fleet {lineage.fleet} are now in {lineage.store}, and its model is [{lineage.model}]")
+    print(f"the records of fleet {lineage.fleet} are now in {lineage.store}")
 
 
 async def _adopt(fleet: Fleet, held: Lineage) -> Lineage:

@@ -36,7 +36,7 @@ COMMANDS = {
         "notice": "Publish a station's notice and tools, or show them.",
         "recover": "Rebuild a lost cell record.",
         "erase": "Erase one rider's sessions from every copy.",
-        "switch-model": "Change the fleet's model, ending its saved sessions.",
+        "switch-model": "Change the model of one station or of all, with no outage.",
         "conform": "Check that an engine's replies are exact.",
         "samples": "Make the file of sample replies that servers guess from.",
         "ngrams": "Make the small table that phones draft from, out of sample replies.",

@@ -1,31 +1,51 @@
 """`draftcell switch-model`"""
 
 import asyncio
+import sys
 
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile
-from draftcell.models.load import load_tried_verifier
-from draftcell.net.clock import RealClock
-from draftcell.records.client import open_registry
-from draftcell.settings import Fleet, load_fleet
+from draftcell.cli.apply import ONLY_ABSENT, apply_file
+from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.cli.restart import WHOLE_WITHIN_S, roll
+from draftcell.editions.current import current_fleet
+from draftcell.net.admin_client import AdminClient, answering
+from draftcell.net.overview import some
+from draftcell.protocol.admin import ServerStatus
+from draftcell.settings import Fleet
 
 
-def switch_model(*, fleet: FleetFile = LOCAL_FLEET) -> None:
-    """Make the model in the fleet file the fleet's own. This ends every saved session.
+def switch_model(*, fleet: FleetFile = LOCAL_FLEET, without: Names = None, timeout_s: Seconds = WHOLE_WITHIN_S) -> None:
+    """Apply the fleet file, and restart in safe groups the servers whose `[model]` or `[pilot]` it changes.
 
-    Edit `[model]`, run this on one of the servers, and restart them all. None waits for a drain, and each erases its
-    old sessions as it starts. A cell is dark until all of its servers are back, and a phone in the middle of a reply is
-    then told that its session is unknown.
+    Running replies finish on the model that began them, and its last verifiers wait for that. A dead server takes the
+    new model when it returns. To undo a change, finished or not, put the file back and run this again.
 
     Example: `draftcell switch-model --fleet fleet.toml`
+
+    Parameters
+    ----------
+    without
+        Servers to pass over, such as one that could not start the new model.
+    timeout_s
+        How long a group has to load its model and be whole again, once it has drained.
     """
-    print(asyncio.run(_switch(load_fleet(fleet))))
+    if (code := asyncio.run(apply_file(fleet))) not in (0, ONLY_ABSENT):
+        sys.exit(code)
+    settings = current_fleet(fleet)
+    sys.exit(asyncio.run(_switch(settings, [named_server(settings, name).name for name in without or ()], timeout_s)))
 
 
-async def _switch(fleet: Fleet) -> str:
-    model = (await load_tried_verifier(fleet.model, RealClock())).fingerprint
-    async with open_registry(fleet) as registry:
-        before = await registry.switch_model(model)
-    if before is not None and before.model == model:
-        return f"nothing to switch: the fleet's model is already [{model}]"
-    was = "" if before is None else f", and was [{before.model}]"
-    return f"the fleet's model is now [{model}]{was}. Restart every server with this fleet file, all at once."
+async def _switch(fleet: Fleet, without: list[str], timeout_s: float) -> int:
+    outdated = [name for name, status in (await _running(fleet)).items() if status.outdated]
+    if outdated and (code := await roll(fleet, outdated, without, timeout_s=timeout_s)):
+        return code
+    running = await _running(fleet)
+    for engine in dict.fromkeys(status.engine for status in running.values() if status.engine):
+        print(f"[{engine}] runs on {some([name for name, status in running.items() if status.engine == engine])}")
+    if left := [name for name, status in running.items() if status.outdated and name not in without]:
+        print(f"{some(left)} will change at the next start, since a drained server is passed over", file=sys.stderr)
+    return 0
+
+
+async def _running(fleet: Fleet) -> dict[str, ServerStatus]:
+    async with AdminClient(fleet) as admin:
+        return answering(await admin.statuses(fleet.servers))

@@ -19,20 +19,22 @@ from draftcell.disk.waiting_disk import WaitingDisk
 from draftcell.errors import UserError
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
+from draftcell.protocol.engines import NOBODY
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.erasures import unpack
 
 log = logging.getLogger(__name__)
 
 
-def convert(folder: Path, retention_s: int) -> None:
+def convert(folder: Path, retention_s: int, engine: int = NOBODY) -> None:
+    """`engine` is the one that made its sessions."""
     layout.refuse_later_formats(folder)
     if not layout.old_files(folder):
         return
     if not layout.is_converted(folder):
         log.info("%s: upgrading the data folder to format %d", folder, layout.FORMAT)
         try:
-            intact = _rewrite(folder, retention_s)
+            intact = _rewrite(folder, retention_s, engine)
         except (OSError, sqlite3.Error) as error:
             _delete_drafts(folder)
             raise UserError(f"{folder}: cannot upgrade the data folder, which is left as it was: {error}") from None
@@ -48,13 +50,14 @@ def convert(folder: Path, retention_s: int) -> None:
     sync(folder)
 
 
-def _rewrite(folder: Path, retention_s: int) -> bool:
+def _rewrite(folder: Path, retention_s: int, engine: int) -> bool:
     """False if anything was damaged."""
     _delete_drafts(folder)
     disk, wholes = WaitingDisk(folder), {}
     with closing(OldFolder(folder)) as old:
         for cell, entries in (logs := old.logs()).items():
-            old_copy, copy = OldCopy(cell, entries), SessionLog(cell, disk, RealClock(), Stored([]), retention_s)
+            old_copy = OldCopy(cell, entries, engine)
+            copy = SessionLog(cell, disk, RealClock(), Stored([]), retention_s)
             wholes[copy] = old_copy.write(copy, old.archived(cell), disk.finish)
             _add_erasures(folder / layout.ERASURES, old_copy.erasures)
     for copy, whole in wholes.items():

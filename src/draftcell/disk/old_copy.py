@@ -64,8 +64,8 @@ _entries = msgspec.msgpack.Decoder(OldEntry)
 class OldCopy:
     """Owns what the log said."""
 
-    def __init__(self, cell: int, log: list[bytes]) -> None:
-        self._cell = cell
+    def __init__(self, cell: int, log: list[bytes], engine: int) -> None:
+        self._cell, self._engine = cell, engine
         self._last = OldEntry(None, False, 0, 0, [])
         self._logged: dict[bytes, Piece] = {}
         self._texts: dict[str, str] = {}
@@ -146,7 +146,7 @@ class OldCopy:
         last, second = self._last, piece.touched
         erased_before = self._erasures.get(owner(piece.head.phone), 0) if self._erasures and piece.head else 0
         if second >= max(last.mark, erased_before):
-            piece.touched = self._stamp(second)
+            piece.touched, piece.engine = self._stamp(second), self._engine
             piece.origin = Origin(self._cell, piece.touched, (last.in_step_epoch, last.in_step_seq))
             yield piece
 

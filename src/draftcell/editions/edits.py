@@ -7,7 +7,6 @@ from typing import Any
 from draftcell.settings import PORTS, Fleet, ServerSettings
 
 NAMED_BY = {"servers": "name", "cells": "id"}
-OF_REPLIES = ("name", "seed", "replies", "context_tokens")
 SHOWN_CHARS = 70
 
 
@@ -51,8 +50,6 @@ def objections(old: Fleet, new: Fleet, working: Container[str]) -> Iterator[str]
             yield f"servers: {server.name} is still at work, so drain it before you remove it"
         elif address(after) != address(server):
             yield f"servers: {server.name} is still at work, so drain it before you change its address"
-    for key in (key for key in OF_REPLIES if getattr(old.model, key) != getattr(new.model, key)):
-        yield f"model.{key}: this changes the replies, so use `draftcell switch-model`"
 
 
 def address(server: ServerSettings) -> tuple[object, ...]:

@@ -24,7 +24,6 @@ class BatchLoop:
         self.schedulers: list[CellScheduler] = []
         self.runner = runner
         self.read_phones: Callable[[], object] = lambda: None  # for a process that lets their messages gather
-        self.auditing: Callable[[], bool] = bool  # the verifier is checking saved text, or must before it makes more
         self._planner = planner
         self._lender = lender
         self._cpu = cpu
@@ -70,23 +69,21 @@ class BatchLoop:
             self._clock.call_at(until, self.wake)
 
     def tick(self, now: float) -> None:
-        if self.auditing():
-            return
         self.wake()
         if self.runner.idle:
             self._lender.offer(now, self.running())
 
-    def lent(self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict], due: bool) -> None:
+    def lent(
+        self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict], engine: int, due: bool
+    ) -> None:
         """Another verifier has checked these turns. Due ones come from many, so they share the next write."""
         self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # a turn may now be given at any moment
-        self._commit([(scheduler, turns)], verdicts, at_home=False)
+        self._commit([(scheduler, turns)], verdicts, engine)
         if not due:
             scheduler.save(self._clock.time())
 
     def _step(self) -> None:
         """Plan, and verify."""
-        if self.runner.objection() or self.auditing():
-            return
         now = self._clock.time()
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
         if batch is None and self.runner.idle:
@@ -102,7 +99,7 @@ class BatchLoop:
         if idle := self.runner.idle:
             self.catch_up()
         now = self._clock.time()
-        for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :], at_home=True)
+        for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :], None)
         self.wake()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
@@ -114,13 +111,13 @@ class BatchLoop:
                 scheduler.save(now)
 
     def _commit(
-        self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict], at_home: bool
+        self, cells: list[tuple[CellScheduler, list[Turn]]], verdicts: list[Verdict], lent_by: int | None
     ) -> list[Verdict]:
         """Returns the verdicts that are left over."""
         now = self._clock.time()
         self._cpu.turns += len(verdicts)
         for scheduler, turns in cells:
             if scheduler in self.schedulers:
-                scheduler.commit(now, turns, verdicts[: len(turns)], at_home)
+                scheduler.commit(now, turns, verdicts[: len(turns)], lent_by)
             verdicts = verdicts[len(turns) :]
         return verdicts

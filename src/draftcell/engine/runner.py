@@ -28,7 +28,6 @@ class BatchRunner:
         self, verifier: Verifier, prefill: Prefill, cost: VerifierCost, clock: Clock, on_batch: OnBatch | None
     ) -> None:
         self.measured = False  # the verifier's cost is known, so admission can follow it
-        self.objection: Callable[[], str] = str  # why the verifier must be given no more work, if it must not
         self.batches = 0
         self.due_at = 0.0
         self.rested_at = 0.0  # when it last had nothing to run. Idle time up to then is no delay of this process.
@@ -49,7 +48,7 @@ class BatchRunner:
 
     @property
     def idle(self) -> bool:
-        return self.measured and not (self.batches or self.objection())
+        return self.measured and not self.batches
 
     @property
     def slow(self) -> bool:
@@ -72,9 +71,7 @@ class BatchRunner:
         return self.due_at - self.last_s * (self.batches > 1)
 
     def hung(self, now: float, since: float = -inf) -> bool:
-        """Time before `since` is not counted. A verifier that may not work is of as little use."""
-        if self.objection():
-            return True
+        """Time before `since` is not counted."""
         due_at = max(self.due_at, since + self.last_s)
         return self.measured and self.batches > 0 and now > due_at + self._verifier.patience_s
 

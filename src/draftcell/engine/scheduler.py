@@ -13,18 +13,26 @@ from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.account import Accounts
+from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import READY, STAFF_AHEAD_S, Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
-from draftcell.protocol.phone import NO_DRAFT, Admit, Draft, Error, NamingAdmit, stamp
+from draftcell.protocol.phone import NO_DRAFT, Ack, Admit, Draft, Error, NamingAdmit, Resume, stamp
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.erasures import ID_BYTES, unpack
 from draftcell.sessions.table import Session
 
 Turn = tuple[Seat, Job]
+
+
+def _admit(ticket: int, session: Session, cached: int) -> Admit:
+    named = tuple(unpack(session.named, ID_BYTES))
+    more = named or session.head.request.circle
+    return NamingAdmit(ticket, session.id, named, cached) if more else Admit(ticket, session.id)
 
 
 class CellScheduler:
@@ -57,7 +65,7 @@ class CellScheduler:
     @property
     def at_home(self) -> int:
         """The sessions that this server's own verifier checks."""
-        return self.placement.at_home if self.placement.texts else self.running
+        return self.placement.at_home if self.placement.texts else max(self.running - self.placement.abroad, 0)
 
     def start(self, seat: Seat, now: float, waited_s: float, excused_s: float = 0.0) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""
@@ -76,10 +84,19 @@ class CellScheduler:
             self.deadlines.started(seat.number, excused_s, seat.staff and not session.tokens)
             self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
-        admit, named = (seat.ticket, session.id), tuple(unpack(session.named, ID_BYTES))
-        more = named or session.head.request.circle
-        self.outbox.post(connection, NamingAdmit(*admit, named, seat.cached) if more else Admit(*admit))
+        self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
         self._acks.write(seat, order, now, stamp(now))
+
+    def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
+        """Send what is saved of a session that can have no turn, and so takes no seat."""
+        if lacked := session.tokens[resume.position :].tolist():
+            session.rank = self.primary.next_rank(session.rank)
+            self.primary.doubt.clear(session)
+            self.touch(session)
+            self.outbox.post(connection, _admit(resume.ticket, session, 0))
+            self.outbox.post(
+                connection, Ack(resume.ticket, resume.position, lacked, session.finish, stamp(now), NO_DRAFT)
+            )
 
     def stop(self, seat: Seat, now: float) -> None:
         self._end_turns(seat, now)
@@ -91,10 +108,12 @@ class CellScheduler:
         seat.cached *= seat.session is session
         if new and not session.finish:
             placement.begin(session.id)
+        if session.finish or not (placement.prefill.needed or seat.session is session):
+            self.forget(seat, now)
+        placement.bind(seat.number, NOBODY if session.finish else session.engine)
         if session.finish or not placement.prefill.needed:
-            if seat.session is not session or session.finish:
-                self.forget(seat, now)
-        elif not placement.holds(seat.number, session):
+            return
+        if not placement.holds(seat.number, session):
             text = placement.add(seat.number, session, new, now, STAFF_AHEAD_S * seat.staff)
             if new:
                 seat.cached = text.prompt_tokens - text.own_missing() - sum(text.unasked())
@@ -104,10 +123,19 @@ class CellScheduler:
 
     def forget(self, seat: Seat, now: float) -> None:
         """The verifier has no more use for the seat's session."""
+        self.placement.bind(seat.number, NOBODY)
         if self.placement.prefill.needed:
             self.placement.remove(seat.number, now)
         elif seat.session is not None:
             self.verifier.forget(seat.session.id)
+
+    def reject(self, seat: Seat, reason: str, now: float) -> None:
+        """Its tokens stay saved."""
+        if seat.connection is not None:
+            self._acks.write(seat, NO_DRAFT, now, stamp(now))
+            self.outbox.add_message(seat.connection, Error(seat.ticket, "bad_request", reason))
+        self.stop(seat, now)
+        self.forget(seat, now)
 
     def replan(self, now: float) -> None:
         """Let the controller revise its lengths and shares, and put the shares in force."""
@@ -170,8 +198,12 @@ class CellScheduler:
             turns.append((seat, job))
         return turns
 
-    def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict], at_home: bool) -> None:
-        """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back."""
+    def commit(self, now: float, turns: list[Turn], verdicts: list[Verdict], lent_by: int | None) -> None:
+        """Commit by position, and write the acks. A turn that has no verdict, or an empty one, is given back.
+
+        `lent_by` is the engine of the helper that gave the verdicts, if one did.
+        """
+        engine = self.placement.prefill.engine if lent_by is None else lent_by
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
         clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
@@ -185,6 +217,8 @@ class CellScheduler:
                 continue
             if job.position != len(session.tokens) or session.finish:
                 raise BrokenPromiseError(f"position {job.position} of session {session.id.hex()} is already committed")
+            if session.engine != engine:
+                raise BrokenPromiseError(f"session {session.id.hex()} was checked by another engine than its own")
             session.tokens.extend(tokens)
             session.finish, session.touched = verdict.finish, clock
             add_piece(session.piece(job.position))
@@ -206,7 +240,7 @@ class CellScheduler:
             self._finish(seat, session, now)
         if empty:
             self._give_back(now, empty)
-            for seat, job in empty if at_home else ():
+            for seat, job in empty if lent_by is None else ():
                 self._reject_if_hopeless(seat, job, now)
 
     def save(self, now: float) -> None:
@@ -245,16 +279,13 @@ class CellScheduler:
         self.forget(seat, now)
 
     def _reject_if_hopeless(self, seat: Seat, job: Job, now: float) -> None:
-        """A verifier that cannot get past one request must not be given it for ever. Its tokens stay saved."""
+        """A verifier that cannot get past one request must not be given it for ever."""
         connection, session = seat.connection, seat.session
         waiting = seat.state is READY and session is not None and session.id == job.session
         if not (waiting and session and connection and (reason := self.verifier.objection(job.request))):
             return
         if not self.placement.pass_on(seat.number, session):
-            self._acks.write(seat, NO_DRAFT, now, stamp(now))
-            self.outbox.add_message(connection, Error(seat.ticket, "bad_request", reason))
-            self.stop(seat, now)
-            self.forget(seat, now)
+            self.reject(seat, reason, now)
 
     def _end_turns(self, seat: Seat, now: float) -> None:
         self._acks.forget(seat)

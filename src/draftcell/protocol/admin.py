@@ -28,6 +28,7 @@ CAUSES = (
         "unreached",
         "peer",
         "standbys",
+        "engine",
         "shaper",
         "room",
     ),
@@ -80,6 +81,8 @@ class ServerStatus(Struct):
     helping: bool = False  # other servers' sessions depend on its cache or its links, so a drain is not over
     release: str = UNNAMED_RELEASE
     edition: str = ""  # of its settings, once `draftcell apply` has been used
+    engine: str = ""  # its fingerprint, if it has a verifier
+    outdated: bool = False  # its settings name another model than the one that it has loaded
 
     @property
     def drained(self) -> bool:

@@ -10,15 +10,6 @@ VERSION = 2  # by which servers of 0.4.0 or older refuse all later ones
 UNNAMED_RELEASE = "0.4.0 or older"
 
 
-class Replies(Struct, array_like=True, frozen=True, gc=False):
-    """Hashes of a plug-in engine's trial replies."""
-
-    own: int
-    fleet: int  # 0 until two servers have been seen to share one
-    firm: bool = False  # `fleet` goes with saved text, on this server or on one that it has heard
-    doubt: bool = False  # it may hold text that no hash goes with, so `fleet` is only a guess
-
-
 class Greeting(Struct, array_like=True):
     """The first message on a link. Fields are only ever added, so that any two releases can name each other."""
 
@@ -28,7 +19,7 @@ class Greeting(Struct, array_like=True):
     link: int = 0  # counts the sender's links, so that one that opens late cannot displace a newer one
     fleet: str = ""  # its id and record store, if the sender knows them
     to: str = ""  # the server that it means to reach
-    replies: Replies | None = None
+    unused: object = None  # 0.4.0 fills it
     release: str = UNNAMED_RELEASE
     workers: Workers = ONE  # of the sender's server
     worker: WorkerNumber = 0  # the sender
@@ -41,7 +32,6 @@ class Echo(Struct, array_like=True, gc=False):
     received: int  # messages, so that the sender can time the last of them
     settings: dict[str, int] | None  # checksums of the fleet file's parts, whenever they have changed
     start: int = 0  # of the process that answers
-    replies: Replies | None = None
     workers: Workers | None = None  # of its server, along with `settings`
 
 

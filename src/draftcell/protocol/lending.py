@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from draftcell.protocol.engines import NOBODY, Engine, EngineId
 from draftcell.protocol.message import Message
 from draftcell.protocol.phone import Count, Finish, Request
 from draftcell.protocol.ranges import Amount, RankCode, Rate, Seconds, Slots
@@ -22,6 +23,7 @@ class Offer(Message):
     drafted_tokens: Count
     within_s: Seconds  # when to expect the verdicts
     sent_at: Seconds
+    engine: EngineId = NOBODY
 
 
 class Excerpt(Struct, array_like=True, gc=False):
@@ -45,6 +47,7 @@ class Warm(Message):
     cold: bool  # another standby should take over first, since its cache is much warmer
     sessions: Count = 0  # that the cell counts on it to check
     most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
+    kept: bool = False  # it must not stop, since running replies may have too few other verifiers of its engine
 
 
 class Stock(Message):
@@ -68,6 +71,7 @@ class Stock(Message):
     top_up: Amount = 0  # the most that a text may lack there, and still be checked
     late_s: Seconds = 0.0  # for which work usually waits for its process
     price: Rate = 0.0  # of a slot, in tokens
+    engine: Engine = Engine()
 
 
 class Loan(Struct, array_like=True, gc=False):
@@ -83,6 +87,7 @@ class Borrow(Message):
     loans: list[Loan]
     waited_s: float = 0.0  # the longest of their waits
     bidding: bool = False  # they are not due yet
+    foreign: bool = False  # the borrower has another engine, so they are checked even without lending
 
 
 class Lent(Message):
@@ -92,6 +97,7 @@ class Lent(Message):
     objections: dict[bytes, str] = {}  # by session, if it had the text and gave no token: why, unless it was only late
     spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
     price: Rate = 0.0  # of a slot, as it is now
+    engine: EngineId = NOBODY  # that gave the verdicts
 
 
 AboutLending = Need | Offer | Borrow | Lent | Warm | Stock

@@ -6,7 +6,9 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
+from draftcell.protocol.engines import NOBODY, EngineId
 from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.message import Message
@@ -116,6 +118,7 @@ class Piece(Struct, array_like=True, gc=False):
     rank: Rank = (0, 0)
     named: bytes = b""  # the ids of its owner's erasures that were known when the session was made
     origin: Origin | None = None
+    engine: EngineId = NOBODY
 
 
 class Version(Struct, array_like=True, frozen=True, gc=False):
@@ -125,6 +128,7 @@ class Version(Struct, array_like=True, frozen=True, gc=False):
     rank: Rank
     length: Count
     text_hash: Hash
+    engine: EngineId = NOBODY
 
     def beats(self, other: "Version") -> bool:
         """Whether this copy's text is kept, whole, when the two meet.
@@ -132,7 +136,7 @@ class Version(Struct, array_like=True, frozen=True, gc=False):
         A primary takes a request only once it has all that was shown, and shows tokens only of requests that it took.
         So the copy with the later request agrees with all that was shown, even if it is the shorter.
         """
-        return (self.rank, self.length, self.text_hash) > (other.rank, other.length, other.text_hash)
+        return astuple(self)[1:] > astuple(other)[1:]
 
     @property
     def as_prefix(self) -> Rank:
@@ -360,6 +364,7 @@ class Fetched(Message):
     host: str = ""  # the server that has the text cached, if it may go on checking it
     onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
     doubted: bool = False  # it cannot tell what the rider was shown, so the rider must wait
+    verifiers: list[str] = []  # a few servers that have the session's engine
 
 
 FromPrimary = Lead | Compare | Fill | Write | Handover

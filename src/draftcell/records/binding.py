@@ -1,4 +1,4 @@
-"""Binding one server's model, data folder and record store to one lineage."""
+"""Binding one server's data folder and record store to one lineage."""
 
 import asyncio
 import logging
@@ -6,25 +6,34 @@ import os
 import threading
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
-from draftcell.disk.aside import set_aside
 from draftcell.disk.files import NO_ROOM, lock
-from draftcell.disk.layout import session_files
-from draftcell.disk.preview import has_generation
 from draftcell.errors import UserError
-from draftcell.records.lineage import Lineage, Stamp, erase_sessions, read_stamp, write_stamp
+from draftcell.records.lineage import Lineage, Stamp, read_stamp, write_stamp
 from draftcell.records.pacing import Backoff
-from draftcell.records.registry import SWITCH, Registry
+from draftcell.records.registry import Registry
 from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
 from draftcell.settings import Fleet
 
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 2.0
+UPGRADE_FIRST = "Put [model] back, finish the upgrade, and then run `draftcell switch-model`"
 
 T = TypeVar("T")
+
+
+class OldSessions(Protocol):
+    """Those of an earlier release in the data folder, if there are any."""
+
+    model: str  # this server's, as that release would have named it
+
+    async def objection(self, stamp: Stamp | None) -> str: ...
+
+    def convert(self) -> None: ...
 
 
 class Binding:
@@ -32,29 +41,26 @@ class Binding:
 
     lineage: Lineage
 
-    def __init__(self, store: Store, fleet: Fleet, folder: Path, model: str) -> None:
+    def __init__(self, store: Store, fleet: Fleet, folder: Path) -> None:
         self.expected = Identity("", b"")  # matches no store
         self._on_change: Callable[[Lineage], object] = lambda lineage: None
         self._store = store
         self._registry = Registry(store, fleet)
         self._folder = folder
-        self._model = model
         self._stamp: Stamp | None = None
         self._stamping = threading.Lock()
 
-    async def start(self, check_sessions: Callable[[], Awaitable[object]]) -> None:
-        """Call before the folder is opened. `check_sessions` raises if an unstamped one is another model's."""
+    async def start(self, old: OldSessions) -> None:
+        """Call before the folder is opened. The old stamp says what made its sessions, so they are converted first."""
         held = lock(self._folder)
         try:
             self._stamp = read_stamp(self._folder)
-            if self._stamp is None and not await self._patiently(self._registry.switched):
-                await check_sessions()
+            if objection := await old.objection(self._stamp):
+                if not await self._patiently(partial(self._registry.allows, old.model)):
+                    raise UserError(f"{objection}, and this server runs [{old.model}]. {UPGRADE_FIRST}")
+                log.warning("%s: %s, so none of them can go on from this copy", self._folder, objection)
             self.lineage = await self._patiently(self._join)
-            if self.lineage.generation > (self._stamp.lineage.generation if self._stamp else 0):
-                self._end_old_sessions()
-            elif self._stamp is not None and self._stamp.lineage.model != self._model:
-                made = f"its sessions were made by the model [{self._stamp.lineage.model}]"
-                raise UserError(f"{made}, and this server runs [{self._model}]. {SWITCH}")
+            old.convert()
             if self.expected.cluster:
                 self._restamp(self.lineage)
                 with suppress(StoreError):
@@ -91,28 +97,18 @@ class Binding:
     async def renew(self) -> None:
         """The store is not as expected. Follow a change that leaves this server's sessions valid, and no other."""
         try:
-            lineage, found = await self._registry.join(self._model, self._stamp, patient=False)
-            if lineage.fleet == self.lineage.fleet and lineage.generation != self.lineage.generation:
-                raise UserError("the model has been switched, so restart this server")
+            lineage, found = await self._registry.join(self._stamp, patient=False)
             await asyncio.to_thread(self._restamp, lineage)
         except (UserError, OSError) as error:
             raise StoreError(str(error)) from None
         self.lineage, self.expected = lineage, found
         self._on_change(lineage)
 
-    async def until_superseded(self) -> None:
-        """Returns once the fleet's model has been switched, which ends every session that this server holds."""
-        while True:
-            with suppress(StoreError, UserError):
-                if await self._registry.supersedes(self.lineage):
-                    return
-            await asyncio.sleep(LOOK_EVERY_S)
-
     async def _join(self) -> Lineage:
         try:
-            lineage, self.expected = await self._registry.join(self._model, self._stamp, patient=self._stamp is None)
+            lineage, self.expected = await self._registry.join(self._stamp, patient=self._stamp is None)
         except StoreError as error:
-            if isinstance(error, OtherStoreError) or self._stamp is None or self._stamp.lineage.model != self._model:
+            if isinstance(error, OtherStoreError) or self._stamp is None:
                 raise
             return self._stamp.lineage  # a restart does not wait for the store, which is checked at its first answer
         return lineage
@@ -127,17 +123,6 @@ class Binding:
                         raise
                 self._stamp = stamp
 
-    def _end_old_sessions(self) -> None:
-        """The stamp is from before the last switch, or is lost. It is one small file, so it alone deletes nothing."""
-        files, stamp = session_files(self._folder), self._stamp
-        if files and has_generation(self._folder, self.lineage.generation):
-            log.warning("%s: its stamp was lost or old, but its sessions are of this model", self._folder)
-        elif stamp is not None and stamp.lineage.model != self._model:
-            erase_sessions(self._folder)
-        elif files:
-            aside = set_aside(self._folder, files, "model")
-            log.warning("%s: none of its sessions is from after the last switch: moved to %s", self._folder, aside.name)
-
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         said, backoff = "", Backoff(LOOK_EVERY_S)
         while True:
@@ -146,8 +131,6 @@ class Binding:
             except StoreError as error:
                 if str(error) != said and not isinstance(error, OtherStoreError):
                     said = str(error)
-                    log.warning(
-                        "waiting to learn this fleet's model from the record store: %s: %s", self._store.name, said
-                    )
+                    log.warning("waiting to learn its fleet from the record store: %s: %s", self._store.name, said)
             backoff.failed()
             await backoff.wait()

@@ -1,4 +1,4 @@
-"""What made a fleet's saved state. The record store and every data folder each hold a copy."""
+"""Which fleet some saved state belongs to. The record store and every data folder each hold a copy."""
 
 import logging
 import zlib
@@ -8,9 +8,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from draftcell.disk import aside
-from draftcell.disk.files import sync, write_durably
-from draftcell.disk.layout import session_files
+from draftcell.disk.files import write_durably
 from draftcell.errors import UserError
 
 log = logging.getLogger(__name__)
@@ -26,9 +24,9 @@ T = TypeVar("T")
 
 class Lineage(Struct, frozen=True, kw_only=True):
     fleet: str  # drawn at random when the fleet first starts
-    model: str  # its fingerprint
+    model: str  # the fingerprint of the one model that it had before 0.5.0, if it is that old
     cluster: str  # that holds the records, and the release that uses them: see FENCE
-    generation: int = 0  # rises with each switch of model, and sessions of an earlier one are void
+    generation: int = 0  # rose with each switch of that model. Sessions' ids cover it, so earlier ones are void.
     revision: int = 0  # rises with each change by an operator, so that a restored store shows as old
     replaces: str = ""  # an id that an empty server drew, after the records were lost
     upgraded_at: int = 0  # unused, but the checksum of every stamp of format 2 covers it
@@ -71,7 +69,7 @@ def decoded(value: bytes | None, kind: type[T]) -> T | None:
 
 
 def read_stamp(folder: Path) -> Stamp | None:
-    """None if it is missing or damaged. The folder's sessions must then be checked against the model."""
+    """None if it is missing or damaged."""
     try:
         sealed = decoded((folder / FILE_NAME).read_bytes(), _Sealed)
     except (FileNotFoundError, NotADirectoryError):
@@ -87,12 +85,3 @@ def read_stamp(folder: Path) -> Stamp | None:
 def write_stamp(folder: Path, stamp: Stamp) -> None:
     sealed = msgspec.json.encode(_Sealed(stamp.lineage, stamp.place, _crc(stamp)))
     write_durably(folder / FILE_NAME, msgspec.json.format(sealed) + b"\n")
-
-
-def erase_sessions(folder: Path) -> None:
-    found = [*session_files(folder), *folder.glob(f"{aside.PREFIX}*")]
-    for path in found:
-        aside.delete(path)
-    if found:
-        sync(folder)
-        log.warning("%s: erased its sessions, which are from before the model was switched", folder)

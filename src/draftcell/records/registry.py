@@ -14,11 +14,6 @@ from draftcell.records.lineage import FENCE, Lineage, Stamp, decoded
 from draftcell.records.store import LINEAGE, SERVERS, Identity, Store, StoreError
 from draftcell.settings import Fleet
 
-SWITCH = "Put [model] back, or run `draftcell switch-model`, which ends every saved session"
-MISSED = (
-    "If the model was switched before the record store was lost or restored, do not switch again: "
-    "run `draftcell adopt-store --data FOLDER` on a server that has run the new model"
-)
 ADOPT = "If the old store is gone for good, run `draftcell adopt-store --data FOLDER` on this server"
 
 
@@ -30,51 +25,32 @@ class Registry:
         self._cells = [cell.id for cell in fleet.cells]
         self._servers = {f"{server.host}:{server.peer_port}" for server in fleet.servers}
 
-    async def join(self, model: str, stamp: Stamp | None, patient: bool) -> tuple[Lineage, Identity]:
-        """For a server with this model, and this stamp on its data folder. Fills in a lineage that the store lacks."""
+    async def join(self, stamp: Stamp | None, patient: bool) -> tuple[Lineage, Identity]:
+        """For a server with this stamp on its data folder. Fills in a lineage that the store lacks."""
         found, most_answer = await self._look(patient)
         stored = decoded(found.lineage, Lineage)
         if stamp is None or (stored is not None and stored.replaces == stamp.lineage.fleet):
             await self._check_servers(found, stored)
-            lineage = stored or self._first(found, model)
+            lineage = stored or self._first(found)
         else:
             lineage = await self._newer(found, stored, stamp)
             if lineage is not stored and not most_answer:
                 raise StoreError("it has lost the fleet's lineage, and too few endpoints answer to put that back")
         if lineage.store != found.cluster:
             raise UserError(f"the records were made in {lineage.store}, and are now in {found.cluster}. {ADOPT}")
-        if lineage.model != model:
-            saved = f"fleet {lineage.fleet} has saved the replies of the model [{lineage.model}]"
-            raise UserError(f"{saved}, and this server runs [{model}]. {SWITCH}. {MISSED}")
         if lineage.release != __version__:
             lineage = _ours(lineage, found)
         return lineage, found if lineage is stored else await self._write(found, lineage)
 
-    async def switched(self) -> bool:
-        """Whether the fleet has ever switched its model."""
+    async def allows(self, model: str) -> bool:
+        """Whether a server may run that model. Before the first server has upgraded it, a fleet has only one."""
         stored = decoded((await self._look(patient=False))[0].lineage, Lineage)
-        return stored is not None and stored.generation > 0
-
-    async def supersedes(self, held: Lineage) -> bool:
-        """Whether the fleet has switched its model since that lineage."""
-        stored = decoded((await self._look(patient=False))[0].lineage, Lineage)
-        return stored is not None and stored.fleet == held.fleet and stored.generation > held.generation
+        return stored is not None and (stored.model == model or stored.release == __version__)
 
     async def note_servers(self, found: Identity) -> None:
         noted = await self._store.read(SERVERS, found)
         if noted != (servers := msgspec.json.encode(sorted(self._servers))):
             await self._store.swap(SERVERS, noted, servers, found)
-
-    async def switch_model(self, model: str) -> Lineage | None:
-        """Returns the lineage that was there."""
-        found, _ = await self._look(patient=True)
-        stored = decoded(found.lineage, Lineage)
-        await self._check_servers(found, stored)
-        if stored is None or stored.model != model:
-            lineage = stored or self._first(found, model)
-            revision = _after(lineage.revision)
-            await self._write(found, replace(lineage, model=model, generation=revision, revision=revision))
-        return stored
 
     async def adopt(self, held: Lineage) -> Lineage:
         """Make this store the home of the fleet that stamped a folder."""
@@ -88,8 +64,8 @@ class Registry:
         await self._write(found, lineage)
         return lineage
 
-    def _first(self, found: Identity, model: str) -> Lineage:
-        return Lineage(fleet=secrets.token_hex(8), model=model, cluster=FENCE.format(found.cluster, __version__))
+    def _first(self, found: Identity) -> Lineage:
+        return Lineage(fleet=secrets.token_hex(8), model="", cluster=FENCE.format(found.cluster, __version__))
 
     async def _has_cells(self, found: Identity) -> bool:
         return any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells)))

@@ -116,7 +116,8 @@ class CatchUp:
         self._to_mend.extendleft(filled.kept)
         for piece in filled.pieces:
             theirs, ours = version_of(piece), table.get(piece.session)
-            text, differs = ours and ours.tokens, ours is not None and ours.contradicts(piece)
+            text = ours and ours.tokens
+            differs = ours is not None and ours.engine == piece.engine and ours.contradicts(piece)
             if not table.merge(piece):
                 self._unjoined.add(piece.session)
                 self._to_mend.appendleft(piece.session)
@@ -128,7 +129,7 @@ class CatchUp:
                 adopted.replaced.append(session)
             if differs:
                 self._differed(session.id, "the other text is kept" if replaced else "this server's text is kept")
-            if not session.begins_with(theirs.length, theirs.text_hash):
+            if not session.extends(theirs):
                 self._to_mend.append(session.id)
             adopted.pieces.append(session.piece(min(piece.start, len(session.tokens))))
         return adopted
@@ -182,7 +183,7 @@ class CatchUp:
             elif theirs and ours and (theirs.length > ours.length or _has_news(theirs, ours, table.clock)):
                 fill.wanted.append((session_id, min(theirs.length, ours.length)))
             if self.gives and session and ours and (not theirs or _has_news(ours, theirs, table.clock)):
-                joins = theirs is not None and session.begins_with(theirs.length, theirs.text_hash)
+                joins = theirs is not None and session.extends(theirs)
                 if not (theirs and theirs.beats(ours)):  # or else the answer brings the stamps together
                     fill.pieces.append(session.piece(theirs.length if theirs and joins else 0))
                     size += len(encode(fill.pieces[-1]))

@@ -173,12 +173,13 @@ class Standby:
             return False
         table.meet(lines.reaching(piece.touched for piece in fill.pieces))
         differing = list(filter(table.contradicts, fill.pieces))
+        wavering = [each for each in differing if (ours := table.get(each.session)) and ours.engine == each.engine]
         merged = [piece for piece in fill.pieces if table.merge(piece)]
         if len(merged) < len(fill.pieces):
             self._copy.save(merged)
             return False
         kept = [piece.session for piece in differing if table.contradicts(piece)]
-        yielded = [piece.session for piece in differing if piece.session not in kept]
+        yielded = [piece.session for piece in wavering if piece.session not in kept]
         extras = catch_up.wanted_pieces(table, fill)
         self._reply(sender, merged, peer.Filled(fill.cell, fill.epoch, fill.sync, extras, yielded, kept))
         return True

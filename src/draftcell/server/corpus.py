@@ -46,7 +46,7 @@ class CorpusLoader:
             resources, version = self._resources, file and _version(Path(file))
             corpus = resources.corpus if file else None
             if file and version != self._version:
-                nodes = await _index(file, resources.fleet.model)
+                nodes = await _index(file, resources.model)
                 corpus = await asyncio.to_thread(corpus_of, nodes, resources.verifier.text)
 
         def use() -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 from draftcell.errors import UserError
 from draftcell.models.load import PLUGIN, STAND_IN
 from draftcell.protocol.phone import DENIED, File, Found
-from draftcell.settings import CellSettings, Fleet, cell_urls
+from draftcell.settings import CellSettings, Fleet, ModelSettings, cell_urls
 from draftcell.textfile import LFS_POINTER, NOT_FETCHED
 
 MOST_FILE_BYTES = 512 << 20
@@ -17,8 +17,9 @@ MOST_FILE_BYTES = 512 << 20
 class Directory:
     """One fleet file's stations, and the files that were published with it."""
 
-    def __init__(self, fleet: Fleet, me: str, tokenizer: int, files: Mapping[str, File]) -> None:
+    def __init__(self, fleet: Fleet, me: str, model: ModelSettings, tokenizer: int, files: Mapping[str, File]) -> None:
         self._fleet = fleet
+        self._model = model
         self._tokenizer = tokenizer
         self._files = dict(files)
         self._cells: dict[str, list[CellSettings]] = {}
@@ -34,7 +35,7 @@ class Directory:
         # A rider's sessions are in one of a hub's cells, so it must always be given that one. Under this hash, a new
         # cell takes only its own part of the riders.
         cell = max(cells, key=lambda cell: sha256(f"{cell.id} {rider}".encode()).digest())
-        servers, model = cell_urls(self._fleet, cell.id), self._fleet.model
+        servers, model = cell_urls(self._fleet, cell.id), self._model
         context = 0 if model.name == STAND_IN else model.context_tokens
         return Found(cell.station_name, cell.id, servers, _shown(model.name), self._tokenizer, context, self._files)
 

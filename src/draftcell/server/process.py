@@ -29,6 +29,7 @@ from draftcell.records.client import CellRecords, open_store
 from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
+from draftcell.server.adoption import Adoption
 from draftcell.server.candidates_file import former_candidates
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.crowding import follow_crowding
@@ -41,7 +42,6 @@ from draftcell.server.signals import Signals
 from draftcell.server.site import Site
 from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
-from draftcell.server.unstamped import check_sessions
 from draftcell.settings import Fleet
 
 CLOCK_SLOT_S = 0.00005
@@ -82,8 +82,7 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
         trial = TrialRecord(launch.data)
         held = await _take_holdings(site, trial, clock, stack, signals)
         node = start_node(site, clock, held, stack, batch_recorder(site, held.verifier))
-        node.compare_engines(trial.agreement)
-        texts = files_for_phones(fleet.model.name, held.verifier.text)  # before it has a cell to stall
+        texts = files_for_phones(site.model.name, held.verifier.text)  # before it has a cell to stall
         reloader = follow_files(site, node, held.store, phones, stack)
         checks = node.host_concerns
         node.host_concerns = lambda: (*checks(), *keeper.concerns())
@@ -104,7 +103,7 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
         logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(site.server))
         tune_interpreter()
         signals.catch(signal.SIGINT)
-        await until_stopped(node, keeper.obey, held.binding, signals)
+        await until_stopped(node, keeper.obey, signals)
 
 
 async def listen_for_peers(site: Site, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
@@ -135,12 +134,12 @@ async def _take_holdings(
     site: Site, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, signals: Signals
 ) -> Holdings:
     launch, fleet = site.launch, site.fleet
-    verifier = await trial.load_verifier(fleet.model_of(launch.name), clock, launch.name)
+    verifier = await trial.load_verifier(site.model, clock, launch.name)
     store = open_store(fleet.records)
-    binding = Binding(store, fleet, launch.data, verifier.fingerprint)
+    binding = Binding(store, fleet, launch.data)
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
-    await binding.start(partial(check_sessions, launch.data, fleet.model, verifier))
+    await binding.start(Adoption(launch.data, fleet.retention_s, site.model, verifier))
     disk = DataFolder(launch.data, fleet.retention_s, signals.start_again)
     stack.callback(disk.close)
     trial.save()
@@ -168,7 +167,7 @@ def start_node(
     security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))
     network = Detour(security.networks[-1], detours)
     ports = clock, network, disk, erasures, records, verifier, security.credentials
-    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former_candidates(launch.data), worker)
+    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former_candidates(launch.data), worker, site.model)
     stack.callback(node.stop)
     stack.callback(clock.stop)
     node.host_concerns = HostChecks(security, store, site.server.host, disk)
@@ -225,11 +224,8 @@ async def reload_and_log(name: str, obey: Obey) -> None:
         logger.error("%s: %s", name, error)
 
 
-async def until_stopped(node: Node, orders: Obey, binding: Binding, signals: Signals) -> None:
-    """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once.
-
-    After a switch of the model there is nothing to drain, and no server that could take it.
-    """
+async def until_stopped(node: Node, orders: Obey, signals: Signals) -> None:
+    """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     stopping: Stopping | None = None
     watches: list[asyncio.Task[None]] = []
@@ -240,8 +236,6 @@ async def until_stopped(node: Node, orders: Obey, binding: Binding, signals: Sig
             stop.set()
         stopping = Stopping(node, loop.time())
         node.drain()
-        watches.append(loop.create_task(binding.until_superseded()))
-        watches[-1].add_done_callback(lambda _: stop.set())
 
     async def obey() -> None:
         while number := await signals.get():

@@ -56,8 +56,8 @@ class Reloader:
 
     def open_directory(self) -> None:
         resources = self._node.resources
-        tokenizer = resources.verifier.tokenizer
-        resources.listener.directory = Directory(resources.fleet, self._me.name, tokenizer, self._phones.files)
+        own = resources.model, resources.verifier.tokenizer, self._phones.files
+        resources.listener.directory = Directory(resources.fleet, self._me.name, *own)
 
     def _check_rotation(self, newer: Security) -> None:
         """Servers reload one by one, so those that have and those that have not must accept each other's tokens."""
@@ -74,7 +74,10 @@ def needs_restart(site: Site, fleet: Fleet) -> str:
     old, new = (("etcd", each.prefix) if each.etcd else each for each in (first.records, fleet.records))
     own = (*PORTS, "verifier") if site.launch.listen else (*PORTS, "host", "verifier")
     changed = {"records": old != new} | {key: getattr(me, key) != getattr(site.server, key) for key in own}
-    changed |= {"model": fleet.model != first.model, "bytes_per_draft_token": most_padding(fleet) > most_padding(first)}
+    changed |= {
+        "model": fleet.model_of(me.name) != site.model,
+        "bytes_per_draft_token": most_padding(fleet) > most_padding(first),
+    }
     return next((key for key in changed if changed[key]), "")
 
 
@@ -82,7 +85,7 @@ def until_restart(site: Site, fleet: Fleet) -> Fleet:
     """All of those settings that can be in force meanwhile."""
     most = most_padding(site.fleet)
     cells = (replace(cell, bytes_per_draft_token=min(cell.bytes_per_draft_token, most)) for cell in fleet.cells)
-    return replace(fleet, model=site.fleet.model, cells=tuple(cells))
+    return replace(fleet, cells=tuple(cells))
 
 
 def _applies_later(before: Fleet, after: Fleet, node: Node) -> str:

@@ -14,6 +14,7 @@ def checksum(session_id: bytes, version: Version) -> int:
     term, order, *prefix = version.rank
     order += (prefix[0] + 1) << 64 if prefix else 0
     facts = ((term * 1_000_003 + order) * 1_000_000_007 + version.length << 32) + version.text_hash
+    facts += version.engine
     return int.from_bytes(session_id) * (facts + 1) % PRIME % SUM_MODULUS
 
 

@@ -4,6 +4,7 @@ from array import array
 
 from msgspec import Struct
 
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.peer import Head, Origin, Piece, Rank, Version
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.converted import UNRANKED
@@ -16,7 +17,7 @@ TOKEN_BYTES = 4
 def version_of(piece: Piece) -> Version:
     """Of the copy that the piece was cut from."""
     length = piece.start + len(piece.tokens) // TOKEN_BYTES
-    return Version(piece.touched, piece.rank, length, hash_of(piece.tokens, piece.before))
+    return Version(piece.touched, piece.rank, length, hash_of(piece.tokens, piece.before), piece.engine)
 
 
 class Session(Struct, weakref=True):
@@ -30,12 +31,13 @@ class Session(Struct, weakref=True):
     rank: Rank = (0, 0)
     named: bytes = b""  # see `erasures`
     origin: Origin | None = None
+    engine: int = NOBODY  # no other may give it a token. It changes only with the rank, and while there is no text.
     archived: Version | None = None  # what the archive holds of it
     hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
 
     @property
     def version(self) -> Version:
-        return Version(self.touched, self.rank, len(self.tokens), self.hash_at(len(self.tokens)))
+        return Version(self.touched, self.rank, len(self.tokens), self.hash_at(len(self.tokens)), self.engine)
 
     def hash_at(self, position: int) -> int:
         """The hash of the reply's first tokens. It runs on from the last answer, unless that was further along."""
@@ -54,15 +56,20 @@ class Session(Struct, weakref=True):
         else:
             head, before = None, before if position == start else self.hash_at(start)
             self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
-        return Piece(
-            self.id, self.touched, start, tokens, self.finish, head, before, self.rank, self.named, self.origin
-        )
+        marks = self.rank, self.named, self.origin, self.engine
+        return Piece(self.id, self.touched, start, tokens, self.finish, head, before, *marks)
 
     def begins_with(self, length: int, text_hash: int | None) -> bool:
         """Whether that is the start of this reply. A phone that gives no hash is taken at its word."""
         return length <= len(self.tokens) and text_hash in (None, self.hash_at(length))
 
+    def extends(self, other: Version) -> bool:
+        return self.engine == other.engine and self.begins_with(other.length, other.text_hash)
+
     def contradicts(self, piece: Piece) -> bool:
+        """Two engines' copies differ, even if one begins with the other."""
+        if piece.engine != self.engine:
+            return True
         if piece.start > len(self.tokens):
             return False
         held = self.tokens[piece.start :].tobytes()
@@ -75,11 +82,12 @@ class Session(Struct, weakref=True):
             return True
         if not self.begins_with(piece.start, piece.before):
             return False
-        if piece.tokens.startswith(held := self.tokens[piece.start :].tobytes()):
+        if piece.tokens.startswith(held := self.tokens[piece.start :].tobytes()) and piece.engine == self.engine:
             self.tokens.frombytes(piece.tokens[len(held) :])
         else:
             self.tokens, self.hashed = self.tokens[: piece.start] + array(TOKEN_TYPE, piece.tokens), (0, EMPTY)
         self.finish, self.rank, self.named, self.origin = piece.finish, piece.rank, piece.named, piece.origin
+        self.engine = piece.engine
         return True
 
     def _takes_tail(self, piece: Piece) -> bool:

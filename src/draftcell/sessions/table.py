@@ -101,6 +101,7 @@ class Table:
             session is not None
             and piece.touched == self.clock
             and piece.rank == session.rank
+            and piece.engine == session.engine
             and piece.start == len(tokens := session.tokens)
             and session.hashed == (piece.start, piece.before)
         ):  # as for nearly every ack
@@ -128,8 +129,7 @@ class Table:
 
     def has(self, piece: Piece) -> bool:
         """After a merge it does, unless its own copy has outranked the piece."""
-        theirs = version_of(piece)
-        return (session := self.get(piece.session)) is None or session.begins_with(theirs.length, theirs.text_hash)
+        return (session := self.get(piece.session)) is None or session.extends(version_of(piece))
 
     def follow(self, clock: int) -> None:
         """That is the primary's present second, in its line."""
@@ -289,4 +289,5 @@ class Table:
 
 def session_of(piece: Piece, head: Head) -> Session:
     tokens = array(TOKEN_TYPE, piece.tokens)
-    return Session(piece.session, head, tokens, piece.finish, piece.touched, piece.rank, piece.named, piece.origin)
+    marks = piece.rank, piece.named, piece.origin, piece.engine
+    return Session(piece.session, head, tokens, piece.finish, piece.touched, *marks)

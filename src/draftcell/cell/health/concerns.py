@@ -26,7 +26,7 @@ MANY_PHONES = 10
 
 def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
     if resources.loop.runner.hung(now):
-        yield Concern("verifier", resources.loop.runner.objection() or "the verifier has hung")
+        yield Concern("verifier", "the verifier has hung")
     if resources.stalls.stalling:
         lost = min(resources.stalls.total_s / PROMISED_WAIT_S, 1)
         yield Concern("stalls", f"the process is not running for {lost:.0%} of the time")
@@ -50,6 +50,9 @@ def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
             yield Concern("secrets", f"{name} refuses this server's token, so their secrets differ")
         elif now - failure.at < RECENT_S and now - failure.since > LASTING_S:
             yield Concern("peer", f"{name} cannot be reached: {failure.reason}")
+    own, others = peers.greeting.model, set(peers.fingerprints.values()) - {""}
+    if own and others and own not in others:
+        yield Concern("engine", f"no server that it knows has its engine, [{own}], so its replies cannot fail over")
     for name, link in peers.outbound.items():
         if keys := [key for key, crc in peers.settings.items() if link.settings.get(key, crc) != crc]:
             yield Concern("settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both")
@@ -96,6 +99,8 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
             yield Concern("shaper", silent, number)
     if phones := len(service.relayed()):
         yield Concern("unreached", f"{phones} phones of cell {number} reach this server only through a standby", number)
+    if now - service.engines.lost_at < LASTING_S:
+        yield Concern("engine", f"replies in cell {number} wait, as no verifier in reach has their engine", number)
     if now - cell.meter.full_at < LASTING_S:
         yield Concern("full", f"cell {number} is full, and is turning phones away", number)
     if handover.held and now - handover.held_since > RECENT_S:

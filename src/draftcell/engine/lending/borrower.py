@@ -16,7 +16,7 @@ from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.forecast import Loss, slack_s
 from draftcell.engine.lending.helpers import Helper, Helpers, speed
-from draftcell.engine.lending.overflow import Overflow
+from draftcell.engine.lending.overflow import ROUND_S, Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.recovery.bounds import hosting
@@ -32,10 +32,10 @@ from draftcell.sessions.erasures import owner
 LACKING = Verdict([], Finish.NOT_YET)
 
 
-def believed(hashes: list[int], lent: Lent) -> list[Verdict]:
-    """A verdict counts only for the text that it was computed from. Any other is as if the lender lacked the text."""
+def believed(hashes: list[int], engine: int, lent: Lent) -> list[Verdict]:
+    """A verdict counts only for the text and the engine that it came from. Any other is as if the text was lacking."""
     return [
-        Verdict(*verdict) if theirs == ours else LACKING
+        Verdict(*verdict) if theirs == ours and lent.engine == engine else LACKING
         for ours, verdict, theirs in zip(hashes, lent.verdicts, lent.hashes, strict=False)
     ]
 
@@ -49,6 +49,7 @@ class Out:
     lender: Helper
     turns: list[Turn]
     hashes: list[int]  # of the replies as they were sent
+    engine: int  # of their sessions
     sent_at: float
     until: float
     due: bool
@@ -89,6 +90,8 @@ class Borrower:
         placement, most = self._scheduler.placement, max(max_batch // 2, 1)
         if self._helpers.passed_on and not placement.prefill.needed:
             self._send_passed_on(most, now)
+        if placement.abroad and not placement.prefill.needed:
+            self._send_foreign(most, now)
         if placement.spilled:
             for helper, turns in self._overflow.due(elapsed_s, most):
                 self._lend(helper, Room(turns, helper.number, 0, self._overflow.seats.get(helper), due=True), now)
@@ -102,6 +105,7 @@ class Borrower:
         if shunned or lender not in self._asked or not self._scheduler.ready(now):
             return
         helper, prefill = self._helpers.named(lender), self._scheduler.placement.prefill
+        helper.engine = offer.engine
         helper.offered_at, own = now, prefill.pace.speed._replace(chunk_s=prefill.pace.chunk_s * prefill.needed)
         room = Room(offer.slots, helper.number, offer.drafted_tokens, helper.lendable if prefill.needed else None)
         if room.seats is not None and self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
@@ -114,7 +118,7 @@ class Borrower:
         if (out := self._out.get(lent.serial)) is not None:
             if out.lender.up:
                 out.lender.stock.price = lent.price
-            self._settle(lent.serial, believed(out.hashes, lent), lent.objections)
+            self._settle(lent.serial, believed(out.hashes, out.engine, lent), lent.objections)
 
     def _send_passed_on(self, most: int, now: float) -> None:
         """With no caches, any helper may check them. The first is the one where a crash would hold up fewest riders."""
@@ -125,6 +129,14 @@ class Borrower:
         able = [h for h in helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]
         for helper in sorted(able, key=lambda h: (h.stock.leaving, h.stock.sessions)) if due.any() else ():
             self._lend(helper, Room(most, helper.number, NO_LIMIT, due, due=True), now)
+
+    def _send_foreign(self, most: int, now: float) -> None:
+        """With no caches, each has a turn as often as its helper's own riders do."""
+        placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
+        for helper in placement.deal([h for h in self._helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]):
+            seats = placement.hosted_on(helper) & (waits_s >= max(min(helper.round_s, ROUND_S) - RESERVE_S / 4, 0))
+            for _ in range(0, int(np.count_nonzero(seats)), most):
+                self._lend(helper, Room(most, helper.number, NO_LIMIT, seats, due=True), now)
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
@@ -175,16 +187,18 @@ class Borrower:
             for _, job in turns if self._helpers.on_trial else ():
                 self._scheduler.placement.sent(job.session, helper)
             hashes = [loan.excerpt.whole for loan in loans]
-            self._out[self._serial] = Out(helper, turns, hashes, now, now + _patience_s(offer), offer is None)
+            until = now + _patience_s(offer)
+            self._out[self._serial] = Out(helper, turns, hashes, helper.engine, now, until, offer is None)
             offered_at = offer.sent_at if offer else None
             borrow = Borrow(self._context.cell, self._serial, offered_at, loans, waited_s, room.price is not None)
+            borrow.foreign = helper.engine != self._scheduler.placement.prefill.engine
             self._context.send(helper.name, borrow)
 
     def _settle(self, serial: int, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left
         out means that it had no room."""
         out = self._out.pop(serial)
-        helper, checked = out.lender, []
+        helper, checked, refused = out.lender, [], []
         for (seat, job), verdict in zip(out.turns, verdicts, strict=False):
             if seat.job is job and verdict.tokens:
                 helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
@@ -193,7 +207,11 @@ class Borrower:
             elif seat.job is job and (reason := objections.get(job.session)) != "":
                 if reason:
                     self._helpers.objectors.setdefault(job.session, set()).add(helper.name)
+                    refused.append((seat, reason))
                 self._scheduler.placement.lacking(helper, seat.number)
-        self._loop.lent(self._scheduler, out.turns, verdicts, out.due)
+        self._loop.lent(self._scheduler, out.turns, verdicts, out.engine, out.due)
+        for seat, reason in refused:
+            if self._scheduler.placement.hopeless(seat.number):
+                self._scheduler.reject(seat, reason, self._context.clock.time())
         if self._scheduler.placement.texts:
             self._scheduler.placement.checked_on(helper, checked)

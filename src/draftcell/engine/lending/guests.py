@@ -8,7 +8,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import Verdict
 from draftcell.protocol.lending import Excerpt, Warm
-from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, STATUS_EVERY_S
 from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.session import TOKEN_BYTES
 
@@ -27,6 +27,7 @@ class GuestCell:
     swept: int = 0  # the count of sweeps at that poll
     cold: bool = True
     sessions: int = 0  # that it counts on this verifier to check
+    kept_until: float = 0.0  # its replies may have no other verifier of their engine
 
 
 class GuestTexts:
@@ -86,6 +87,7 @@ class GuestTexts:
             for kept in guest.texts.values():
                 kept.live_until = 0.0
         guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, warm.sessions
+        self.count_on(warm.cell, warm.kept, now)
         for session in warm.forget:
             self.forget(warm.cell, session, now)
         for excerpt, rank, within_s in warm.orders:
@@ -122,6 +124,13 @@ class GuestTexts:
             for session in [session for session, text in guest.texts.items() if text.entry.owner in owners]:
                 self.forget(cell, session, now)
         self._prefill.cache.erase(owners)
+
+    def count_on(self, cell: int, kept: bool, now: float) -> None:
+        """The mark lasts through a failover, after which the next primary says whether it still holds."""
+        self.cells[cell].kept_until = now + PROMISED_RESUME_S if kept else 0.0
+
+    def kept(self, now: float) -> bool:
+        return any(now < guest.kept_until for guest in self.cells.values())
 
     def live(self, now: float) -> int:
         """How many of the texts are being checked here."""

@@ -17,6 +17,7 @@ from draftcell.engine.prefill.pace import chunk_s
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import NO_LIMIT, Job
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Excerpt, Loan, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
@@ -54,6 +55,8 @@ class Helper:
         self.name = name
         self.number = number  # from 1
         self.stock = NO_STOCK
+        self.engine = NOBODY  # as it last said
+        self.kept = False  # see `Warm`
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
         self.ordered = np.full(MAX_SEATS, NOTHING)  # the reply's length as it is in its queue
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
@@ -131,7 +134,7 @@ class Helper:
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
         self.stock, self.known, self.poll, self.silent_s, self.awaited_until = stock, {}, 0, 0.0, -inf
-        self.warm[:], self.rank[:] = NOTHING, Rank.NONE
+        self.engine, self.warm[:], self.rank[:] = stock.engine.identity, NOTHING, Rank.NONE
         warm, ranks, ordered = map(one_by_one, (self.warm, self.rank, self.ordered))
         for session, (length, missing, rank) in stock.texts.items():
             if (seat := seats.get(session)) is None or session in self.unwanted:
@@ -157,6 +160,8 @@ class Helpers:
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}
+        self._wanted: list[str] = []
+        self._sought: list[str] = []
 
     def named(self, name: str) -> Helper:
         if name not in self.all:
@@ -167,8 +172,15 @@ class Helpers:
     def up(self) -> list[Helper]:
         return [helper for helper in self._followed.values() if helper.up]
 
+    def seek(self, names: list[str], now: float) -> None:
+        """Follow these too, for their engines."""
+        if (names := [name for name in names if name != self._context.me.name]) != self._sought:
+            self._sought = names
+            self.follow(self._wanted, now)
+
     def follow(self, names: list[str], now: float) -> None:
-        before, self._followed = self._followed, {name: self.named(name) for name in names}
+        self._wanted = names
+        before, self._followed = self._followed, {name: self.named(name) for name in (*names, *self._sought)}
         for name in before.keys() - self._followed.keys():
             self.lost(name)
         for name, helper in self._followed.items():
@@ -218,7 +230,7 @@ class Helpers:
             excerpt = helper.excerpt(seat, text.entry.key, text.request, text.tokens, text.entry.owner)
             orders.append((excerpt, int(rank), deadline - now))
         self._polls += 1
-        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions
+        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept
         self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 

@@ -23,6 +23,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.models.base import Job, Verdict
 from draftcell.ports import Clock
+from draftcell.protocol.engines import Engine
 from draftcell.protocol.lending import Borrow, Lent, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
@@ -63,6 +64,8 @@ class Lender:
         self.sequences = 0  # verified for others
         self.texts = GuestTexts(prefill)
         self.offers = offers
+        self.engine = Engine(prefill.engine)
+        offers.engine = prefill.engine
         self._prefill = prefill
         self._cost = cost
         self._clock = clock
@@ -128,7 +131,7 @@ class Lender:
         stock.sessions = every - self.texts.cells[cell].sessions
         stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.turns_s
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
-        stock.batch_s, _, stock.late_s = prefill.pace.speed
+        stock.engine, (stock.batch_s, _, stock.late_s) = self.engine, prefill.pace.speed
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:
@@ -141,7 +144,7 @@ class Lender:
         loans: list[tuple[CachedText, Job] | None] = []
         for loan in borrow.loans:
             text = self.texts.extend(borrow.cell, excerpt := loan.excerpt, now)
-            if text is None or not (began is None or any(excerpt.session in each for each in began)):
+            if text is None or not (began is None or borrow.foreign or any(excerpt.session in each for each in began)):
                 loans.append(None)
                 continue
             if loan.hosted:
@@ -181,7 +184,7 @@ class Lender:
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         for group in guests:
-            lent = Lent(group.cell, group.serial, [], [], price=self.price)
+            lent = Lent(group.cell, group.serial, [], [], price=self.price, engine=self.engine.identity)
             for loan in group.loans:
                 if loan is None:
                     lent.verdicts.append(([], Finish.NOT_YET))

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
 from draftcell.ports import Clock
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Offer
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.peer import PeerMessage
@@ -36,6 +37,7 @@ class Offers:
     def __init__(
         self, cost: VerifierCost, max_batch_tokens: int, clock: Clock, send: Callable[[str, PeerMessage], object]
     ) -> None:
+        self.engine = NOBODY
         self._cost = cost
         self._max_batch_tokens = max_batch_tokens
         self._clock = clock
@@ -72,7 +74,7 @@ class Offers:
         if when < now:
             when = now + (when - now) % batch_s if planned_at > now else now
         within_s = borrower.round_trip_s + 2 * batch_s
-        offer = Offer(cell, slots, drafted, within_s, 0)
+        offer = Offer(cell, slots, drafted, within_s, 0, self.engine)
         self._clock.call_at(when, partial(self._send_offer, server, borrower, offer))
 
     def hold_until(self, now: float) -> float:

@@ -45,7 +45,9 @@ class Overflow:
         overfull = running and own.sessions > ROUND_S * own.turns_s
         asked = (lenders or standbys) if self._helpers.passed_on else lenders if overfull else []
         self._helpers.follow([*asked, *origins.values()], now)
-        able = (helper for helper in self._helpers.up() if not helper.stock.leaving)
+        able = (
+            helper for helper in self._helpers.up() if not helper.stock.leaving and helper.engine == own.engine.identity
+        )
         pool = [helper for helper in able if lenders or helper.name in origins.values()]
         loads = np.array([(stock.sessions, stock.turns_s) for stock in (own, *(helper.stock for helper in pool))])
         taken, self._round_s = spill(loads[:, 0], loads[:, 1])

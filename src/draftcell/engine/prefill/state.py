@@ -7,6 +7,7 @@ from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.queue import PrefillQueue
 from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
 from draftcell.models.base import Job, Verifier
+from draftcell.protocol.engines import identity
 
 REFRESH_EVERY_S = 0.25
 PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
@@ -22,6 +23,7 @@ class Prefill:
 
     def __init__(self, verifier: Verifier, cost: VerifierCost) -> None:
         self.needed = verifier.cache_tokens > 0  # otherwise any session can be checked at once
+        self.engine = identity(verifier.fingerprint, verifier.tokenizer)
         self.max_batch = cost.max_batch
         self.objection, self.at_hand = verifier.objection, verifier.at_hand
         self.cache = Cache(verifier)

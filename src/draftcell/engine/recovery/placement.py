@@ -1,7 +1,8 @@
 """Which verifier checks each of a cell's sessions.
 
 At home, a text that lacks little is prefilled with its next check. Any other waits in its host's prefill queue, and
-has no turn until it is out.
+has no turn until it is out. A session is *foreign* if it belongs to another engine than this server's. It is never at
+home, and no helper but one of its engine may have it.
 """
 
 from collections.abc import Callable, Mapping
@@ -19,6 +20,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText, Rank
 from draftcell.engine.recovery.bounds import hosting
 from draftcell.models.base import NO_LIMIT, Job
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.erasures import owner
@@ -55,6 +57,9 @@ class Placement:
         self.hosted = np.zeros(MAX_SEATS, dtype=bool)  # can be checked on its helper
         self.unserved = np.zeros(MAX_SEATS, dtype=bool)  # has had no turn there yet
         self.unadmitted = np.zeros(MAX_SEATS, dtype=bool)
+        self.engines = np.full(MAX_SEATS, NOBODY)  # of each unfinished session
+        self.foreign = np.zeros(MAX_SEATS, dtype=bool)
+        self.abroad = 0  # how many are
         self.swapped: set[int] = set()  # by their phones, for a reply that they had left. Nobody owes them haste.
         self.homeless = False  # some text has no host
         self.invited: list[Helper] = []  # where new sessions may start, besides at home
@@ -105,6 +110,41 @@ class Placement:
         if len(self.began) > MOST_TEXTS:
             del self.began[next(iter(self.began))]
 
+    def bind(self, seat: int, engine: int) -> None:
+        """The seat holds an unfinished session of that engine, or none."""
+        if engine != self.engines[seat]:
+            foreign = engine not in (NOBODY, self.prefill.engine)
+            self.abroad += foreign - bool(self.foreign[seat])
+            self.engines[seat], self.foreign[seat] = engine, foreign
+            if not self.prefill.needed:
+                self.host[seat], self.hosted[seat] = NOWHERE if foreign else HOME, False
+                for helper in () if self.abroad else self._helpers.all.values():
+                    helper.sessions *= helper.engine == self.prefill.engine
+
+    def needed_engines(self) -> set[int]:
+        return set(np.unique(self.engines).tolist()) - {NOBODY}
+
+    def deal(self, able: list[Helper]) -> list[Helper]:
+        """With no caches, give each foreign session a host among those helpers. Returns the hosts."""
+        counts = np.bincount(self.host[self.hosted], minlength=len(self._helpers.all) + 1).tolist()
+        for helper in self._helpers.all.values():
+            if helper.engine != self.prefill.engine:
+                helper.sessions = counts[helper.number]
+        staying, settled = {h.engine for h in able if not h.stock.leaving}, ~self.foreign
+        able = [helper for helper in able if not (helper.stock.leaving and helper.engine in staying)]
+        for helper in (helper for helper in able if counts[helper.number]):
+            settled |= self.hosted_on(helper) & (self.engines == helper.engine)
+        for seat in np.flatnonzero(~settled).tolist():
+            allowed = [h for h in able if seat not in self.barred(h)] if self._helpers.objectors else able
+            if (best := self._best_for(seat, allowed)) is not None:
+                self.host[seat], self.hosted[seat] = best.number, True
+                best.sessions += 1
+        return [helper for helper in able if helper.sessions and helper.engine != self.prefill.engine]
+
+    def _best_for(self, seat: int, helpers: list[Helper]) -> Helper | None:
+        able = (helper for helper in helpers if helper.engine == self.engines[seat])
+        return min(able, key=lambda helper: (helper.stock.leaving, helper.turn_s), default=None)
+
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
 
@@ -128,6 +168,8 @@ class Placement:
         )
         if new:
             helper = self.destination(text) if text.own_missing() else None
+            if self.foreign[seat]:
+                helper = self._best_for(seat, self._helpers.up())
             self.assign(seat, helper)
             if helper is not None:
                 helper.stock.room -= text.prompt_tokens + text.longest
@@ -147,7 +189,7 @@ class Placement:
         if not self.invited or text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2):
             return None
         needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
-        roomy = (helper for helper in self.invited if helper.stock.room >= needed)
+        roomy = (h for h in self.invited if h.stock.room >= needed and h.engine == self.prefill.engine)
         best = min(roomy, key=lambda helper: helper.turn_s, default=None)
         return best if best is not None and self.quicker(best) else None
 
@@ -254,7 +296,7 @@ class Placement:
     def ready_at_home(self) -> Flags | None:
         """None if all are. Of those still in the queue, a few are looked at in turn, in case they now lack little."""
         if not self.prefill.needed:
-            return ~self.passed_on() if self._helpers.passed_on else None
+            return ~self.passed_on() if self._helpers.passed_on or self.abroad else None
         queued, done, self._prefilled = self._queued, self._prefilled, []
         most = max(self.prefill.pace.with_checks - self._promised, 0) if queued else 0
         for seat in (*done, *islice(queued, self.prefill.max_batch)):
@@ -287,7 +329,7 @@ class Placement:
 
     def nearly_home(self, seat: int) -> bool:
         """Its next check at home could prefill all that it lacks, beside what the others' checks must."""
-        return self.texts[seat].missing() <= self._allowance(seat, self.prefill.pace.top_up)
+        return not self.foreign[seat] and self.texts[seat].missing() <= self._allowance(seat, self.prefill.pace.top_up)
 
     def _allowance(self, seat: int, most: int) -> float:
         """For its next check to prefill."""
@@ -295,6 +337,9 @@ class Placement:
         return min(max(pace.with_checks - others, pace.with_any_check), most)
 
     def bring_home(self, seat: int) -> None:
+        if self.foreign[seat]:
+            self._unhost(seat)
+            return
         text, queue, rank = self.texts[seat], self.prefill.queue, self._rank(seat)
         self._with_check.pop(seat, 0)
         lacking = text.own_missing()
@@ -318,6 +363,8 @@ class Placement:
         wanted = self._running() if stock.texts and not self.prefill.needed else self.seats
         if (helper := self._helpers.answered(name, stock, wanted)) is None:
             return
+        for seat in filter(lambda seat: self.host[seat] == helper.number, self._of_other_engines(helper)):
+            self.lacking(helper, seat)
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
             lacks = len(self.texts[seat].tokens) - helper.warm[seat]
             self.hosted[seat] = lacks <= (stock.top_up if helper.rank[seat] == Rank.NONE else 0)
@@ -327,6 +374,12 @@ class Placement:
         helper.clear(seat)
         if seat in self.texts and self.host[seat] == helper.number:
             self._unhost(seat)
+        elif self.host[seat] == helper.number and seat in self.barred(helper):
+            self.host[seat], self.hosted[seat] = NOWHERE, False
+
+    def hopeless(self, seat: int) -> bool:
+        """It is foreign, so there is no engine at home to have the last word, and every helper is barred from it."""
+        return bool(self.foreign[seat]) and all(seat in self.barred(helper) for helper in self._helpers.up())
 
     def pass_on(self, seat: int, session: Session) -> bool:
         """The engine at home has failed on the session. False if that is the end of it, as another has failed too.
@@ -353,7 +406,7 @@ class Placement:
 
     def passed_on(self) -> Flags:
         """The seats that are kept from the engine at home."""
-        flags = np.zeros(MAX_SEATS, dtype=bool)
+        flags = self.foreign.copy()
         if self._helpers.passed_on:
             seats = self._objected()
             flags[[seats[key] for key in self._helpers.passed_on]] = True
@@ -369,16 +422,23 @@ class Placement:
         return seats
 
     def barred(self, helper: Helper) -> list[int]:
-        """The seats that it may not check. The fault may be a helper's own, so only the engine at home ends a request.
+        """The seats that it may not check: those of other engines, and those that it has failed on.
 
-        It may also be the request's, so once a few have objected, no other is put at risk.
+        That fault may be a helper's own, so only the engine at home ends a request. It may also be the request's, so
+        once a few have objected, no other is put at risk.
         """
         if not self._helpers.objectors:
-            return []
+            return self._of_other_engines(helper)
         seats, left = self._objected(), self._helpers.objectors
         keys = [key for key, names in left.items() if helper.name in names or len(names) >= MOST_OBJECTORS]
         keys += [key for key, trying in self._helpers.on_trial.items() if trying not in (None, helper)]
-        return [seats[key] for key in keys]
+        return [*self._of_other_engines(helper), *(seats[key] for key in keys)]
+
+    def _of_other_engines(self, helper: Helper) -> list[int]:
+        if helper.engine == self.prefill.engine and not self.abroad:
+            return []
+        seats: list[int] = np.flatnonzero((self.engines != helper.engine) & (self.engines != NOBODY)).tolist()
+        return seats
 
     def checked_on(self, helper: Helper, seats: list[int]) -> None:
         """The helper made these seats' newest tokens."""

@@ -87,12 +87,12 @@ class PhoneListener:
 
     def _identify(self, connection: "PhoneConnection", first: Hello | Find) -> bool:
         if first.version != VERSION:
-            self._deny(connection, f"this server speaks version {VERSION} of the protocol")
+            self.deny(connection, f"this server speaks version {VERSION} of the protocol")
             return False
         try:
             connection.grant = self._tokens.grant("phone", first.credential)
         except TokenError as error:
-            self._deny(connection, str(error), sure=not isinstance(error, UncheckedError))
+            self.deny(connection, str(error), sure=not isinstance(error, UncheckedError))
             return False
         return True
 
@@ -105,20 +105,18 @@ class PhoneListener:
     def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
         if not self._identify(connection, hello):
             return
-        host = self._find(hello.cell)
-        if hello.tokenizer not in (0, self._verifier.tokenizer):
-            self._deny(connection, "the phone's tokenizer is not the one that this server's model uses")
-        elif host is None:
+        if (host := self._find(hello.cell)) is None:
             connection.close(f"this server does not hold cell {hello.cell}")
         else:
-            self.denials.in_a_row = 0
-            connection.prefixes, connection.relays = hello.prefixes, hello.relays
+            self.denials.in_a_row *= hello.tokenizer not in (0, self._verifier.tokenizer)  # its ask may be denied
+            connection.prefixes, connection.relays, connection.tokenizer = hello.prefixes, hello.relays, hello.tokenizer
             self._let_in(connection, host, hello.cell)
 
-    def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, relay: str) -> None:
+    def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, tokenizer: int, relay: str) -> None:
         """The phone has said hello to that standby, which also keeps its named prefixes up to date."""
         if (host := self._find(cell)) is not None:
-            connection.grant, connection.relays, connection.relayed = grant, True, relay
+            connection.grant, connection.tokenizer = grant, tokenizer
+            connection.relays, connection.relayed = True, relay
             self._let_in(connection, host, cell)
 
     def _let_in(self, connection: "PhoneConnection", host: Host, cell: int) -> None:
@@ -146,11 +144,11 @@ class PhoneListener:
         try:
             self._tokens.confirm(connection.grant)
         except TokenError as error:
-            self._deny(connection, str(error), sure=not isinstance(error, UncheckedError))
+            self.deny(connection, str(error), sure=not isinstance(error, UncheckedError))
             return False
         return True
 
-    def _deny(self, connection: "PhoneConnection", reason: str, sure: bool = True) -> None:
+    def deny(self, connection: "PhoneConnection", reason: str, sure: bool = True) -> None:
         """A phone gives up only on a close that is marked as a denial."""
         self.denials = Denials(self.denials.total + 1, self.denials.in_a_row + 1, self.clock.time(), reason)
         connection.close(f"{DENIED}{reason}" if sure else reason)
@@ -168,6 +166,7 @@ class PhoneConnection:
     account: Account = field(default_factory=Account)  # a stranger's, until it has said hello
     host: Host | None = None
     prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
+    tokenizer: int = 0  # the phone's, if it has named one
     quiet: bool = False  # nothing has been sent since the last round of heartbeats
     relays: bool = False  # the phone asks for a relay when it loses the primary
     relayed: str = ""  # the standby that passes this link on to this server
@@ -238,6 +237,9 @@ class PhoneConnection:
     def read(self, on: bool) -> None:
         if self._link is not None:
             self._link.read(on)
+
+    def deny(self, reason: str) -> None:
+        self._listener.deny(self, reason)
 
     def close(self, reason: str) -> None:
         if self._link is not None:

@@ -100,11 +100,12 @@ class Migrations:
     def news(self, resume: Resume, piece: Piece, seat: Seat | None) -> Piece | None:
         """The old cell's copy, if it should take the place of this cell's. `seat` is the phone's, here."""
         session = self._context.copy.table.get(resume.session)
-        if session is None or not session.contradicts(piece):
+        if session is None or not (piece.tokens and session.contradicts(piece)):
             return piece if session is None or len(piece.tokens) > len(session.tokens) * TOKEN_BYTES else None
         theirs = _overrules(resume, piece, session, seat)
         kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
-        self._context.differed(f"cell {resume.from_cell}", session.id, kept)
+        if session.engine == piece.engine:
+            self._context.differed(f"cell {resume.from_cell}", session.id, kept)
         return piece if theirs else None
 
     def overdue(self, now: float) -> list[Migration]:

@@ -4,10 +4,11 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
+from draftcell.engine.engines import Engines
 from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
-from draftcell.engine.seating.admission import RETRY_RESUME_S, Admission, Refusal, doubted, full
+from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted, full
 from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError
@@ -17,6 +18,7 @@ from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
+from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched, Head
 from draftcell.protocol.phone import (
@@ -32,6 +34,7 @@ from draftcell.protocol.phone import (
     Resume,
     encode,
 )
+from draftcell.protocol.requests import TOO_LONG, unobeyed
 from draftcell.replication.catch_up import Adopted
 from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
 from draftcell.sessions.session import Session
@@ -43,13 +46,23 @@ OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot g
 OTHER_CELL = "another cell has asked for this session; resume it if the phone is still here"
 MAYBE_LATE = "two cells have different texts for this session; resume it again if the phone is still here"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
+OTHER_TOKENIZER = "the phone's tokenizer is not the one that this cell's model uses; find the station again"
+OTHER_MODEL = "this request was answered by a model with another tokenizer; ask with a new seed"
+NO_VERIFIER = "this server has no verifier, and no other is in reach"
+NO_ENGINE = "no verifier in reach has the model of this reply; wait, or ask with a new seed"
 
 
 class SessionManager:
     """Owns the requests that are waiting for an answer, and decides which session each seat holds."""
 
     def __init__(
-        self, scheduler: CellScheduler, migrations: Migrations, composer: Composer, guard: RecoveryGuard, room: Capacity
+        self,
+        scheduler: CellScheduler,
+        migrations: Migrations,
+        composer: Composer,
+        guard: RecoveryGuard,
+        room: Capacity,
+        engines: Engines,
     ) -> None:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.inherited = False  # the last primary's phones have been given their seats
@@ -69,6 +82,7 @@ class SessionManager:
         self._composer = composer
         self._guard = guard
         self._room = room
+        self._engines = engines
         self._admission = Admission(room, self._seats.by_phone)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
@@ -136,6 +150,7 @@ class SessionManager:
         seats = self._seats
         if not self.inherited:
             self._inherit(now)
+        self._engines.tick(now)
         seats.tick(now, elapsed_s, self._scheduler.primary.retention_s)
         seats.table.tick(now, self._scheduler.primary)
         self.board.tick(now)
@@ -158,6 +173,7 @@ class SessionManager:
                 pass
             for seat in self.starts.stuck(now):
                 self._turn_away(seat, now)
+            self._free_stranded(now)
             self.starts.keep_seats()
             for seat in seats.review(now):
                 self._free_silent(seat, now)
@@ -168,6 +184,15 @@ class SessionManager:
         if (seat.running or seat.interrupted) and (text := self._scheduler.placement.texts.get(seat.number)):
             text.entry.awaited = True
         self._free(seat, now)
+
+    def _free_stranded(self, now: float) -> None:
+        placement = self._scheduler.placement
+        for engine in placement.needed_engines() if placement.abroad else ():
+            for number in (placement.engines == engine).nonzero()[0] if self._engines.lost(engine, now) else ():
+                seat = self._seats.by_number[number]
+                if seat.connection is not None:
+                    self._refuse(seat.connection, seat.ticket, (0, NO_ENGINE), now)
+                self._free(seat, now)
 
     def _free_overstayed(self, phone: str, now: float) -> bool:
         if (seat := self._seats.overstayed(other_than=phone)) is not None:
@@ -249,6 +274,7 @@ class SessionManager:
             self._scheduler.outbox.add_piece(piece)
             self.adopted(Adopted([piece], replaced), now)
         if theirs is not None and (session := table.get(resume.session)) is not None:
+            self._engines.named[theirs.engine] = answer.verifiers
             connection.account.moved_in(session, now)
         self._resume(connection, resume, now, gone_there=theirs is None)
 
@@ -290,7 +316,8 @@ class SessionManager:
         seat.lost_at, seat.share_serial = now, self._seats.table.serial + 1
         seat.inherited_reply = bool(session.tokens) and not session.finish
         seat.inherited_end = bool(session.finish)
-        if not session.finish and self._at_hand(session):  # one with no tokens may never have been admitted
+        # One with no tokens may never have been admitted.
+        if not session.finish and session.engine != NOBODY and self._at_hand(session):
             self._scheduler.expect(seat, session, now, new=not session.tokens)
             self._scheduler.placement.await_phone(seat.number, now)
 
@@ -309,6 +336,7 @@ class SessionManager:
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
         moved = isinstance(message, Resume) and self._migrations.origin(message) is not None
         ready = self.open and not self._scheduler.primary.ageing.closing
+        ready &= self._engines.known or (isinstance(message, Resume) and message.position > 0)
         if not ready or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
         elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
@@ -328,7 +356,7 @@ class SessionManager:
         except MissingTextError as error:
             self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
-        self._vetting.start(connection, ask, request)
+        self._vetting.start(connection, ask, request, self._engines.choose(connection.tokenizer))
         self._seat_vetted(now)
 
     def _seat_vetted(self, now: float) -> None:
@@ -345,7 +373,13 @@ class SessionManager:
         if not self._doubt.allows(connection.phone, resume, None, asked=True):
             self._hold(connection, resume, now)
             return
-        if reason := objection or self._guard.objection(name, request, now):
+        if (engine := self._engines.choose(connection.tokenizer)) is None:
+            if self._engines.given:
+                connection.deny(OTHER_TOKENIZER)
+            else:
+                self._refuse(connection, ask.ticket, (RETRY_S, NO_VERIFIER), now)
+            return
+        if reason := objection or self._unfit(engine, request) or self._guard.objection(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
         if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):
@@ -354,8 +388,9 @@ class SessionManager:
         staff = connection.grant.staff
         had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
         refusal = self._admission.ask(connection.phone, had_turn, now, staff)
-        while not refusal and (self._closing or not self._guard.has_room(name, request, now, new=True)):
-            if self._closing or not (staff and self._turn_away_newcomer(now, for_staff=True)):
+        closed = self._closing or self._engines.full(engine)
+        while not refusal and (closed or not self._guard.has_room(name, request, now, new=True)):
+            if closed or not (staff and self._turn_away_newcomer(now, for_staff=True)):
                 refusal = full(connection.phone, now, staff=staff)
         if refusal:
             if seat is not None and not (seat.running or seat.owed_elsewhere(connection)):  # TCP may deliver late
@@ -363,7 +398,17 @@ class SessionManager:
             self._refuse(connection, ask.ticket, refusal, now)
             return
         session = self._table.open(name, Head(connection.phone, request))
+        session.engine = engine.identity
         self._seat(connection, resume, session, now, new=True)
+
+    def _unfit(self, engine: Engine, request: Request) -> str:
+        """This server's verifier has looked the request over. Another engine may have other limits."""
+        verifier = self._scheduler.verifier
+        if engine.context_tokens < verifier.context_tokens:
+            tokens = sum(part.tokens for part in verifier.parts(b"", request.laid_out()))
+            if tokens >= engine.context_tokens:
+                return f"{TOO_LONG} {tokens} tokens, and prompt and reply must fit in {engine.context_tokens}"
+        return unobeyed(request, engine.obeys)
 
     def _resume(
         self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False, gone_there: bool = False
@@ -382,6 +427,15 @@ class SessionManager:
                 return
             if self._contested(connection, ticket) or self._overdrawn(connection, ticket, session.id, request, now):
                 return
+            engine = None if session.tokens else self._engines.choose(connection.tokenizer)
+            engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
+            if not readable(engine_id, connection.tokenizer):
+                self._scheduler.outbox.post(connection, Error(ticket, "bad_request", OTHER_MODEL))
+                return
+            if not session.finish and self._engines.lost(engine_id, now):
+                self._scheduler.show(connection, resume, session, now)
+                self._refuse(connection, ticket, (RETRY_S, NO_ENGINE), now)
+                return
             seat = self._seats.by_phone.get(connection.phone)
             while seat is None and not new and self._seats.crowded(self._room.for_resumes()):
                 if not self._free_overstayed(connection.phone, now):
@@ -393,6 +447,8 @@ class SessionManager:
             elif not has_room and not self._make_room(session, now, new):
                 self._refuse(connection, resume.ticket, (RETRY_RESUME_S, NO_CACHE), now)
             else:
+                if engine_id != session.engine:  # with its new rank
+                    session.engine, session.tokens = engine_id, session.tokens[:]
                 self._seat(connection, resume, session, now, new)
         else:
             self._scheduler.outbox.post(connection, _missing(resume, session, gone_there))

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from draftcell.engine.seating.admission import RETRY_S
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.models.base import UNVETTED, Verifier
+from draftcell.protocol.engines import Engine
 from draftcell.protocol.phone import Ask, Refuse, Request, encode
 from draftcell.protocol.requests import objection, unobeyed
 
@@ -18,13 +19,13 @@ class Vetting:
         self._verifier = verifier
         self._finished: deque[tuple[PhoneConnection, Ask, Request, str, float]] = deque()
 
-    def start(self, connection: PhoneConnection, ask: Ask, request: Request) -> None:
+    def start(self, connection: PhoneConnection, ask: Ask, request: Request, engine: Engine | None) -> None:
         def done(reason: str, seconds: float) -> None:
             connection.account.vetting = False
             self._finished.append((connection, ask, request, reason, seconds))
 
         self.asks[connection], connection.account.vetting = ask, True
-        if reason := objection(request) or unobeyed(request, self._verifier.obeys):
+        if reason := objection(request) or unobeyed(request, (engine or self._verifier).obeys):
             done(reason, 0.0)
         else:
             self._verifier.vet(request.laid_out(), done)

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from draftcell.lab.check import events
 from draftcell.lab.check.caches import Caches
+from draftcell.lab.check.models import Models
 from draftcell.lab.check.replies import TOKEN_BYTES, Reply, check_ack, check_stored, open_reply, stated_reply
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
@@ -12,14 +13,19 @@ from draftcell.lab.scenario.spec import Scenario
 def audit_tokens(path: Path, scenario: Scenario) -> Verdicts:
     """Every token, shown or stored, against the target's."""
     verdicts, prefixes, replies = Verdicts(), dict[str, str](), dict[str, Reply]()
+    models = Models(scenario.seed)
     for event in events.read_history(path):
         if isinstance(event, events.Ack):
             if (reply := replies.get(event.session)) and reply.phone == event.phone:
+                models.settle(reply, event)
                 check_ack(reply, event, verdicts)
         elif isinstance(event, events.Stored) and (reply := replies.get(event.session)):
-            check_stored(reply, event, verdicts)
+            check_stored(models.judge_of(reply, event), event, verdicts)
         elif isinstance(event, events.Ask):
             replies.setdefault(event.session, open_reply(event, scenario, prefixes))
+            models.asked(event, prefixes)
+        elif isinstance(event, events.Model):
+            models.add(event)
         elif isinstance(event, events.Prefix):
             prefixes[event.name] = event.text
     return verdicts

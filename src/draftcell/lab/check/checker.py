@@ -11,6 +11,7 @@ from draftcell.lab.check.audits import audit_caches, audit_tokens
 from draftcell.lab.check.batches import Batches
 from draftcell.lab.check.caches import Caches
 from draftcell.lab.check.darkness import FirstWait, dark_spells
+from draftcell.lab.check.models import Models
 from draftcell.lab.check.notices import Notices
 from draftcell.lab.check.primaries import Primaries
 from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored, count_ack, open_reply
@@ -54,6 +55,7 @@ class Checker:
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
         self._latest: dict[int, Reply] = {}  # by phone
         self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
+        self._models = Models(scenario.seed)
         self._seeds: set[int] = set()
         self._now_s = -inf
         self._audited = False
@@ -120,15 +122,19 @@ class Checker:
                 self._shares.repair(event)  # while the outage still counts as open
                 self.waits.repair(event)
                 self._caches.repair(event)
+            case events.Model():
+                self._models.add(event)
+                self._primaries.lend |= self._models.several  # any verifier of a session's own model may check it
             case events.Load():
                 self.loads.append(event)
             case events.Read():
                 self._reads_s[event.cell].append(event.t)
             case events.Stored():
                 if reply := self.replies.get(event.session):
-                    reply.stored = max(reply.stored or 0, len(event.tokens))  # a rider who moved leaves a shorter copy
+                    length = len(event.tokens) * self._models.saves(reply, event)
+                    reply.stored = max(reply.stored or 0, length)  # a rider who moved leaves a shorter copy
                     if not self._audited:
-                        check_stored(reply, event, self.verdicts)
+                        check_stored(self._models.judge_of(reply, event), event, self.verdicts)
                     if event.gone and event.t < self._kept_until_s(reply):
                         self.verdicts.broken("saved", event.t, f"{reply} was gone before it could have expired")
                 else:
@@ -233,6 +239,8 @@ class Checker:
         if recording and (ask.prompt not in recording.lines or ask.max_tokens != recording.max_tokens):
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} made a request that is not in the recording")
         reply = open_reply(ask, self.scenario, self._caches.prefixes, self.targets.get(ask.session))
+        if not self._audited:
+            self._models.asked(ask, self._caches.prefixes)
         self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
 
     def _admit(self, reply: Reply, t: float) -> None:
@@ -255,6 +263,8 @@ class Checker:
             self.verdicts.broken("bench", ack.t, f"{reply} was shown tokens without being admitted")
             self._admit(reply, ack.t)
         first = reply.shown == 0
+        if not self._audited:
+            self._models.settle(reply, ack)
         if not (new := count_ack(reply, ack) if self._audited else check_ack(reply, ack, self.verdicts)):
             return
         self._served_cells.add(reply.cell)

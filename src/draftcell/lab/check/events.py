@@ -130,6 +130,12 @@ class Repair(Change):
     pass
 
 
+class Model(Base):
+    """From now on, the stand-in with this seed may begin replies too."""
+
+    seed: int
+
+
 class Read(Base):
     """A read of all that a cell has saved began."""
 
@@ -154,7 +160,7 @@ class Load(Base):
 
 
 OfPhone = Ask | Admit | Refuse | Ack | Leave | Move
-Event = Prefix | Notice | OfPhone | Shares | Batch | Fault | Repair | Read | Stored | Load
+Event = Prefix | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

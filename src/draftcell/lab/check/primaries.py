@@ -20,7 +20,7 @@ class Primaries:
     def __init__(self, verdicts: Verdicts, waits: Waits, lend: bool, replies: Mapping[str, Reply]) -> None:
         self._verdicts = verdicts
         self._waits = waits
-        self._lend = lend
+        self.lend = lend
         self._replies = replies
         self._current: dict[int, int] = {}
         self._deposed_s: dict[tuple[int, int], float] = {}  # by cell and server
@@ -51,7 +51,7 @@ class Primaries:
             cells.add(reply.cell)
             if job.position < self._long_saved.get(job.name, 0) and not self._may_be_behind(batch):
                 self._verdicts.broken("bench", batch.t, f"server {batch.server} checked saved text of {reply}")
-        for cell in () if self._lend else cells:
+        for cell in () if self.lend else cells:
             self._note_checker(cell, batch)
 
     def finish(self, t: float) -> None:
@@ -73,7 +73,7 @@ class Primaries:
         """A cell that it only passed through has as long to hear the news as a deposed primary."""
         behind = self._may_be_behind(batch)
         left = (cell for moved_s, cell in reply.moves if behind or batch.t <= moved_s + RESUME_WITHIN_S)
-        if not self._lend:
+        if not self.lend:
             self._checkers_of_moved[frozenset((reply.moves[0][1], reply.cell, *left))].add(batch.server)
 
     def _note_checker(self, cell: int, batch: Batch) -> None:

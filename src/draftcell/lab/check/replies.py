@@ -16,11 +16,16 @@ def text_tokens(text: str) -> int:
     return -(-len(text.encode()) // TOKEN_BYTES)
 
 
+def _first_state(model_seed: int, ask: Ask, prefix_text: str) -> bytes:
+    seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
+    return sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
+
+
 class Reply:
     """One session as its phone saw it, beside what the target alone would produce."""
 
     __slots__ = (
-        "_state", "_target", "admitted_s", "asked_s", "cell", "committed", "epoch", "length", "moves",
+        "_state", "_target", "admitted_s", "asked_s", "cell", "committed", "epoch", "first", "length", "moves",
         "phone", "progress_s", "prompt_tokens", "recorded", "session", "shared", "shown", "stored", "wrong",
     )  # fmt: skip
 
@@ -35,19 +40,23 @@ class Reply:
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
         self.shown = 0
+        self.first: int | None = None  # token that was shown
         self.committed = 0  # a bit for each position that a fresh ack has told of
         self.epoch = 0  # the latest in this cell to have sent it a new token
         self.moves: tuple[tuple[float, int], ...] = ()  # when its rider moved, and from which cell
         self.stored: int | None = None
         self.wrong: dict[int, int] = {}  # by position, the tokens shown that were not the target's
-        seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
-        self._state = sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
+        self._state = _first_state(model_seed, ask, prefix_text)
         self._target = array("I", (recorded or [])[: ask.max_tokens])
         self.recorded = bool(recorded)
         self.length = len(self._target) or ask.max_tokens  # until an end token turns up
 
     def __str__(self) -> str:
         return f"session {self.session} of phone {self.phone}"
+
+    def follow(self, other: "Reply") -> None:
+        """Take that one's target, which is another model's reply to the same request."""
+        self._state, self._target, self.length = other._state, other._target, other.length
 
     def target(self, start: int, stop: int) -> list[int]:
         """The target's tokens at these positions, cut where the reply ends."""
@@ -63,10 +72,13 @@ class Reply:
         return target[start:stop].tolist()
 
 
+def shared_text(ask: Ask, prefixes: Mapping[str, str]) -> str:
+    return prefixes.get(ask.prefix or "", "") + prefixes.get(ask.notice or "", "")
+
+
 def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str], target: list[int] | None = None) -> Reply:
     line = recording.lines.get(ask.prompt) if (recording := scenario.recording) else None
-    shared = prefixes.get(ask.prefix or "", "") + prefixes.get(ask.notice or "", "")
-    return Reply(ask, scenario.seed, shared, line.reply if line else target)
+    return Reply(ask, scenario.seed, shared_text(ask, prefixes), line.reply if line else target)
 
 
 def stated_reply(text: Text, asked_s: float, phone: int = -1, cell: int = -1) -> Reply:
@@ -83,6 +95,8 @@ def count_ack(reply: Reply, ack: Ack) -> int:
         reply.length = min(reply.length, position + ack.tokens.index(0) + 1)
     if stop <= shown:
         return 0
+    if not position and not shown:
+        reply.first = ack.tokens[0]
     reply.shown = stop
     return stop - (shown if shown > position else position)
 

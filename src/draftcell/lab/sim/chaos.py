@@ -5,6 +5,7 @@ faults come one at a time so that every wait can be judged. Some second fleets h
 fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
 In a quarter, a fleet whose engines are not deterministic meets a storm. Every seed has a history of `restores`.
 Three seeds in ten have a hub, whose workers also die and hang one by one.
+In a fifth, a fleet changes its model.
 """
 
 import logging
@@ -25,6 +26,7 @@ from draftcell.lab.check.checker import BASELINES, Checker
 from draftcell.lab.phones.greedy import Greedy
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, StationSpec, UplinkSpec, VerifierSpec, draw_phones
+from draftcell.lab.sim import switching
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.pressures import PRESSURES, Pressure
@@ -64,6 +66,7 @@ class Run(Struct, frozen=True):
     policies: tuple[PolicyName, ...] = POLICIES
     wavering: bool = False  # its engines sometimes differ
     hub: bool = False  # one server has several cells, and all have workers
+    switching: bool = False  # its model changes
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
@@ -83,6 +86,13 @@ WAVERING_RUNS = {
     Run(orderly=False, cached=True, wavering=True): 0.05,
     None: 0.75,
 }
+SWITCHING_RUNS = {
+    Run(orderly=True, switching=True, policies=PROMISING): 0.06,
+    Run(orderly=True, cached=True, switching=True, policies=PROMISING): 0.03,
+    Run(orderly=False, switching=True): 0.08,
+    Run(orderly=False, cached=True, switching=True): 0.03,
+    None: 0.80,
+}
 HUB_RUNS = {
     Run(orderly=True, hub=True, policies=PROMISING): 0.08,
     Run(orderly=True, cached=True, hub=True, policies=PROMISING): 0.06,
@@ -91,6 +101,7 @@ HUB_RUNS = {
     None: 0.70,
 }
 LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
+LATER_RUNS["models"] = SWITCHING_RUNS
 
 FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
@@ -186,6 +197,8 @@ class Storm:
             scenario = _awkward(rng, scenario)
         if run.wide:
             scenario = replace(scenario, servers=rng.choice((8, 12, 20)), lend=True)
+        if run.switching:
+            scenario = replace(scenario, servers=max(scenario.servers, rng.choice((4, 5, 6))))
         control = ControlSettings(policy=rng.choice(run.policies))
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
@@ -196,7 +209,11 @@ class Storm:
             custody = Custody(trial, sound=not run.wavering)
             strikes, waits_from_s = Strikes(trial, custody, rng, outcome.faults, self.say), 0.0
             trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
-            if orderly:
+            if run.switching and not orderly:
+                switching.at_random(trial, rng, self.say)
+            if run.switching and orderly:
+                switching.in_order(trial, rng, self.say, strikes.one_at_a_time)
+            elif orderly:
                 strikes.one_at_a_time()
             else:
                 waits_from_s = strikes.all_at_once(_prefill_s(trial))

@@ -18,6 +18,7 @@ Waver = Callable[[bytes], int | None]  # for an engine's state, sometimes a toke
 class Accelerator(HashVerifier):
     def __init__(self, settings: ModelSettings, world: World, name: str, process: Process, on_batch: OnBatch) -> None:
         super().__init__(settings, world, name)
+        self.seed = settings.seed
         self._process = process
         self._on_batch = on_batch
         self.waver: Waver | None = None

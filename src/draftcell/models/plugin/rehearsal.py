@@ -1,6 +1,6 @@
 """The replies by which engines are compared: between servers, and across each start and restart of one.
 
-Data folders keep their hash, so these requests must never change. They depend on no setting, as servers' may differ.
+Sessions record their hash, so these requests must never change. They depend on no setting, as servers' may differ.
 """
 
 from collections.abc import Callable, Sequence

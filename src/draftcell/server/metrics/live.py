@@ -170,7 +170,7 @@ class Live(logging.Handler):
         node, fleet = self._node, self._node.resources.fleet
         ranked = sorted(node.cells.values(), key=lambda cell: (cell.settings.home != node.me.name, cell.replica.spare))
         cell = next((cell for cell in ranked if number in (None, cell.settings.id)), None)
-        model = fleet.model_of(node.me.name)
+        model = node.resources.model
         about = f"policy {fleet.control.policy}, model {model.name}, batches of {model.max_batch}"
         view = View(self._time(), node.status(), about, None, {}, [], [], list(self._events), None, node.fleet_id)
         if cell is not None:

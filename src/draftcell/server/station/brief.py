@@ -7,7 +7,7 @@ from draftcell.protocol.workers import Workers
 from draftcell.records.lineage import Lineage
 from draftcell.records.store import Identity
 from draftcell.server.site import Launch
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, ModelSettings
 from draftcell.verifier.messages import Terms
 from draftcell.verifier.shared import Facts
 
@@ -16,6 +16,7 @@ from draftcell.verifier.shared import Facts
 class Brief:
     launch: Launch
     fleet: Fleet  # the one in force, since the file may have been edited and not reloaded
+    model: ModelSettings  # as the station loaded it
     workers: Workers
     number: int
     offset_s: float  # of the station's clock

@@ -6,8 +6,6 @@ from contextlib import suppress
 from math import ceil
 from pathlib import Path
 
-from draftcell.errors import UserError
-from draftcell.models.load import PLUGIN
 from draftcell.protocol.workers import MOST_WORKERS, ONE, Workers
 from draftcell.settings import Fleet
 
@@ -19,10 +17,6 @@ WORKERS_A_FRONT = 3
 def plan_workers(fleet: Fleet, name: str, cores: int, asked: int | None = None) -> Workers:
     """One for each cell of the largest hub that it may have to carry, as far as its cores and its verifier go."""
     model = fleet.model_of(name)
-    if model.name.startswith(PLUGIN):  # servers compare such engines by the text that one process holds
-        if (asked or 1) > 1:
-            raise UserError("--workers: a server with a plug-in engine runs as one process")
-        return ONE
     held = [cell for cell in fleet.cells if name in fleet.candidates(cell)]
     held.sort(key=lambda cell: fleet.candidates(cell).index(name))  # so each home's cells go to different workers
     largest = max(Counter(cell.home for cell in held).values(), default=1)

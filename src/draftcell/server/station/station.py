@@ -13,7 +13,7 @@ from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import share_folder
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
-from draftcell.models.load import files_for_phones, load_verifier
+from draftcell.models.load import files_for_phones
 from draftcell.net.gate import listening_socket
 from draftcell.net.wheel import Wheel
 from draftcell.protocol.phone import File
@@ -23,6 +23,7 @@ from draftcell.records.client import opened
 from draftcell.replication.context import logger
 from draftcell.server import process
 from draftcell.server.admin import admin_port
+from draftcell.server.adoption import Adoption
 from draftcell.server.crowding import follow_crowding
 from draftcell.server.front import SHARED
 from draftcell.server.front.port import PhonePort
@@ -37,7 +38,7 @@ from draftcell.server.station.life import Life
 from draftcell.server.station.peer_links import Caller, HeldLinks
 from draftcell.server.station.plan import count_fronts
 from draftcell.server.stopping import ask_for_time
-from draftcell.server.unstamped import check_sessions
+from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
 from draftcell.verifier.messages import Demand
 from draftcell.verifier.owner import Owner
@@ -116,6 +117,7 @@ class Station:
         return Brief(
             self._site.launch,
             self._fleet,
+            self._site.model,
             self.workers,
             number,
             self._clock.offset_s,
@@ -162,18 +164,19 @@ class Station:
 
     async def _load(self) -> dict[str, bytes]:
         """Returns the model's files for phones."""
-        fleet, data = self._fleet, self._site.launch.data
-        self.verifier = verifier = load_verifier(fleet.model_of(self._name), self._clock, self._name)
+        fleet, data, model = self._fleet, self._site.launch.data, self._site.model
+        self.verifier = verifier = await (trial := TrialRecord(data)).load_verifier(model, self._clock, self._name)
         self._store = await self._stack.enter_async_context(opened(fleet.records))
-        self._binding = Binding(self._store, fleet, data, verifier.fingerprint)
-        await self._binding.start(partial(check_sessions, data, fleet.model, verifier))
+        self._binding = Binding(self._store, fleet, data)
+        await self._binding.start(Adoption(data, fleet.retention_s, model, verifier))
+        trial.save()
         self._stack.callback(os.close, share_folder(data, fleet.retention_s))
         self.erasures = SharedErasures(file := ErasureLog(data), partial(self._tell_all, "erased"))
         self._stack.callback(asyncio.create_task(file.run()).cancel)
         self.owner = Owner(verifier, self._clock, len(self.lives), process.batch_recorder(self._site, verifier))
         while not self.owner.runner.measured:
             await asyncio.sleep(WATCH_EVERY_S / 10)
-        return files_for_phones(fleet.model.name, verifier.text)
+        return files_for_phones(model.name, verifier.text)
 
     async def _keep(self, number: int) -> None:
         failures = 0

@@ -39,7 +39,7 @@ from draftcell.server.station.brief import Brief
 from draftcell.server.station.channel import Channel, WaitingChannel
 from draftcell.server.station.peer_links import PassedLink
 from draftcell.server.station.reader import StationReader
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, ModelSettings
 from draftcell.streams import finish_log
 from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.shared import Reader, SharedVerifier
@@ -83,7 +83,6 @@ class Worker:
     _verifier: SharedVerifier
     _station: FromWorker
     _reloader: Reloader
-    _binding: Binding
 
     def __init__(self, stack: contextlib.AsyncExitStack, sockets: tuple[socket.socket, ...]) -> None:
         self.channel = Channel(self)
@@ -100,10 +99,11 @@ class Worker:
         launch, fleet, clock, stack = brief.launch, brief.fleet, self._clock, self._stack
         clock.offset_s = brief.offset_s
         self._site = site = Site(launch, fleet, Security(fleet))
+        site.model = brief.model
         self._station = station = FromWorker(self.channel, brief, self._fronts)
-        self._verifier = SharedVerifier(station, self._reader(fleet), brief.facts, brief.terms, clock)
+        self._verifier = SharedVerifier(station, self._reader(brief.model), brief.facts, brief.terms, clock)
         store = open_store(fleet.records)
-        self._binding = binding = Binding(store, fleet, launch.data, brief.facts.fingerprint)
+        binding = Binding(store, fleet, launch.data)
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
         part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
@@ -133,7 +133,7 @@ class Worker:
 
     async def until_stopped(self) -> None:
         await self._opened.wait()
-        await process.until_stopped(self._node, self._obey, self._binding, self._signals)
+        await process.until_stopped(self._node, self._obey, self._signals)
 
     def published(self, files: dict[str, File]) -> None:
         self._station.files = files
@@ -171,9 +171,9 @@ class Worker:
         if (receiver := self._peers.pop(number, None)) is not None:
             receiver.closed(reason)
 
-    def _reader(self, fleet: Fleet) -> Reader:
-        if fleet.model.name == STAND_IN:  # which has nothing to load
-            return load_verifier(fleet.model, self._clock)
+    def _reader(self, model: ModelSettings) -> Reader:
+        if model.name == STAND_IN:  # which has nothing to load
+            return load_verifier(model, self._clock)
         return StationReader(self.channel, WaitingChannel(self._waiting))
 
     def _run_timer(self, run: Callable[[Callable[[], object]], object], callback: Callable[[], object]) -> None:

@@ -1,0 +1,116 @@
+"""Which engine a cell gives new sessions, and which verifiers its running replies must keep.
+
+A session takes its engine with its first token, and no other may go on with it. So a cell gives only an engine that
+could survive the loss of a verifier, if it has one in reach. A verifier of an engine that is going out of use stays
+until the replies that need it have ended, or have two others.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from math import inf
+from typing import NamedTuple
+
+from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
+from draftcell.engine.lending.overflow import ROUND_S
+from draftcell.engine.recovery.placement import Placement
+from draftcell.protocol.engines import NOBODY, Engine, readable
+from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
+
+BACKED = 2  # verifiers
+
+
+class Reach(NamedTuple):
+    """Where a cell stands among the fleet's engines."""
+
+    own: Engine
+    leaving: bool  # this server
+    pilot: bool  # the cell should give the pilot's model
+    mixed: bool  # a standby has another engine
+    nearby: Callable[[], list[str]]  # the servers that may check its sessions
+    pilots: Sequence[str]  # the servers that run the pilot's model
+
+
+def ranked(verifiers: list[tuple[Engine, bool]], own: int, pilot: bool) -> list[Engine]:
+    """From each working verifier's engine and whether it is staying: the engines to give, best first.
+
+    Those after the first are for phones with another tokenizer. They are backed, or no drain would ever end.
+    """
+    staying = Counter(engine.identity for engine, stays in verifiers if stays)
+
+    def merit(engine: Engine) -> tuple[int, ...]:
+        count = staying[engine.identity]
+        return count > 0, pilot or not engine.pilot, count >= BACKED, engine.pilot, engine.identity == own, count
+
+    engines = sorted(dict.fromkeys(engine for engine, _ in verifiers), key=merit, reverse=True)
+    return engines[:1] + [engine for engine in engines[1:] if staying[engine.identity] >= BACKED]
+
+
+class Engines:
+    """Owns one epoch's choice of engine. A cell whose servers all have one engine asks nobody."""
+
+    def __init__(self, placement: Placement, helpers: Helpers, reach: Callable[[], Reach]) -> None:
+        self.given: list[Engine] = []
+        self.known = False  # the other verifiers have had the time to answer
+        self.usual = True  # nothing shows that there is another engine than this server's
+        self.named: dict[int, list[str]] = {}  # by engine: servers that the cells which riders have left named for it
+        self.lost_at = -inf
+        self._placement = placement
+        self._helpers = helpers
+        self._reach = reach
+        self._missed: dict[int, tuple[float, float]] = {}  # engines with no verifier: when first and last asked for
+        self._review_at = 0.0
+
+    def choose(self, tokenizer: int) -> Engine | None:
+        return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
+
+    def verifiers(self, engine: int) -> list[Helper]:
+        """The helpers that could check its sessions now, best first."""
+        able = (helper for helper in self._helpers.up() if helper.engine == engine)
+        return sorted(able, key=lambda helper: (helper.stock.leaving, helper.turn_s))
+
+    def full(self, engine: Engine) -> bool:
+        """It is another than this server's, and none of its verifiers has turns for one more session."""
+        foreign = engine.identity != self._placement.prefill.engine
+        return foreign and all(helper.round_s >= ROUND_S for helper in self.verifiers(engine.identity))
+
+    def lost(self, engine: int, now: float) -> bool:
+        """No verifier has it, and there has been time to look for one."""
+        if engine != NOBODY and (engine == self._placement.prefill.engine or self.verifiers(engine)):
+            return False
+        since, _ = self._missed[engine] = self._missed.get(engine, (now, now))[0], now
+        if lost := engine == NOBODY or now > since + ABSENT_S:
+            self.lost_at = now
+        return lost
+
+    def tick(self, now: float) -> None:
+        if now < self._review_at:
+            return
+        reach, helpers, needed = self._reach(), self._helpers, self._placement.needed_engines()
+        own, foreign = reach.own.identity, needed - {reach.own.identity}
+        self.usual = bool(own) and not (foreign or reach.mixed or reach.pilot or reach.own.pilot)
+        sought = [name for engine in {*foreign, *self._missed} for name in self.named.get(engine, ())]
+        if not self.usual or self._missed:
+            sought += [*reach.nearby(), *(reach.pilots if reach.pilot or foreign or self._missed else ())]
+        helpers.seek(sought, now)
+        self.known |= self.usual or helpers.heard_all(now)
+        self._review_at = now + HEARTBEAT_S * self.known
+        verifiers = [(reach.own, not reach.leaving), *((h.stock.engine, not h.stock.leaving) for h in helpers.up())]
+        self.given = ranked([each for each in verifiers if each[0].identity], own, reach.pilot)
+        self._keep(needed, own, Counter(engine.identity for engine, stays in verifiers if stays))
+        missed = self._missed.items()
+        self._missed = {each: at for each, at in missed if now < at[1] + SEAT_KEPT_S and not self.verifiers(each)}
+
+    def _keep(self, needed: Iterable[int], own: int, staying: Counter[int]) -> None:
+        """A helper is marked before it says that it is leaving, or the last few could all go between two polls.
+
+        The engine that is being given must make do with one other, since its replies never run out.
+        """
+        given = self.given[0].identity if self.given else NOBODY
+        wanted = {engine: 1 if engine == given else BACKED for engine in needed if not engine == given == own}
+        for helper in self._helpers.all.values():
+            spared = helper.stock.leaving and staying[helper.engine] >= wanted.get(helper.engine, 0)
+            kept = bool(wanted) if helper.stock is NO_STOCK else helper.engine in wanted and not spared
+            if helper.stock.leaving and kept != helper.kept:
+                helper.poll_at = -inf
+            helper.kept = kept
