@@ -50,11 +50,12 @@ def test_a_riders_text_leaves_every_server_though_her_link_stays_open(tmp_path, 
         roots = [machine.nodes for machine in sim.machines.values()]
         return [path for reply in replies for path in holders(roots, "a private", reply, of_the_lab)]
 
+    other = Probe(sim, name="other")  # who keeps that prefix in the cache, and leaves her seat empty
+    other.ask(wire.Request("Hello", 1, 3000, prefix=blocks[:1]))
     assert held()
     if erased:
         erasing(sim.primary().nodes[0], owner("probe") + bytes(8))
-    for _ in range(int(TEXTS_KEPT_S) // 10):
-        other = Probe(sim, name="other")
-        other.ask(wire.Request("Hello", int(sim.now_s), 2, prefix=blocks[:1]))
-        sim.run_for(10)
+    for _ in range(int(TEXTS_KEPT_S) // 3):
+        other.send(wire.Alive())
+        sim.run_for(3)
     assert held() == []
