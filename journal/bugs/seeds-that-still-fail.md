@@ -17,17 +17,14 @@ A seed's run shifts with every change to the core, so none of those that are ope
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
-| 20002884 at cbe2446 | A reply expired early | The judge's error. The rider had been erased, but no running server's file, nor the store, had that erasure when she asked. It came back with a dead server, and won, as the manual says. The judge had marked it as known on those servers. |
-| 20003242 at 3583cf9 | An erased rider was served | The judge's error. Both files of erasures and the store were empty. The storm had kept one cell's copy while wiping its folder, and the judge keeps its note of an erasure with the copy. That note belongs with the file; the judge has not been changed yet. |
-| 20002674 at cbe2446, 20003327 at 3583cf9 | Resumes in the fleet `third` were 0.23 and 0.61 s late | Not traced |
+| 20002674, 20003327 at de69f1c | Resumes in the fleet `third` were 0.23 and 0.61 s late | [A slow verifier was left only 5.8 and 5.4 s into the fault](slow-verifier-is-left-late.md#a-later-form). |
 | 20002034 at 3a58298 | A disk still had text two minutes after its last use | [A reserve returned with a forgotten epoch](forgotten-epoch-brings-back-text.md#what-was-left), which has since been fixed. |
 | 3000060 at e9e9f17 | A resume was 0.18 s late | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md). |
 | 9201351, 9202027 at ffb7edf | The clock was a second or two ahead of the fleet's age | Each recovery begins in a second of its own, which is [paid back later](recoveries-age-sessions.md). These fleets had three in their first 5 s. c6dd04a does the same. Since 7ef7207 a recovery takes no second. |
 | 9202014 at ffb7edf | A wait of 2.08 s | Not traced |
 | 9202656 at ffb7edf | A phone had no share for 0.38 s | Not traced |
-| 10300242, just before a72ac28 | A resume in the fleet `third` was 0.14 s late | [A slow verifier was left only 4.2 s into the fault](slow-verifier-is-left-late.md#a-later-form). |
-| 20000793 at c2a0880 | A cell was not home after 30 s | It had 700 sessions, 120 ms batches and slow disks, so a move was expected to make phones wait 2.3 s, and was held. New sessions were refused for the move only after 22 s, once the home had room. The check's 30 s do not allow for that. |
-| 20002494 at 3a58298 | A wait of 2.20 s | The cell went home 5 s after leaving a slow verifier, which was still slow, and left again 1.9 s later. Why the home counted as fit was not traced. Its batches had a jitter of 0.5. |
+| 10300242, just before a72ac28 | A resume in the fleet `third` was 0.14 s late | [The same](slow-verifier-is-left-late.md#a-later-form), 4.2 s into the fault. At de69f1c the seed passes, with no move and no cure. |
+| 20000793 at de69f1c | A cell was not home after 30 s | It had 700 sessions, 120 ms batches and slow disks, so a move was expected to make phones wait 2.3 s, and was held. The cell would have refused new sessions until the move fitted, but only if the home had room. The idle home reported 512 to 576 seats, while the primary, on a like verifier, counted 760 to 860. Why they differ was not traced; the home's verifier had been slow just before a long pause. |
 | 9300444 at 3c30dc4 | fair was broken at 19.775 s, a session of phone 3 in cell 3 had waited 2.497 s | Not traced |
 | 9300745 at 3c30dc4 | fair was broken at 28.657 s, admitted phone 1 in cell 1 had under 0.1% of the uplink for 0.341 s | Not traced |
 
@@ -37,6 +34,9 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 
 | Seeds | Cause |
 | --- | --- |
+| 20002884, 20003242, 20004751 at de69f1c | [False alarms about erasures](#false-alarms-about-erasures) |
+| 20002494 at de69f1c | One batch of 0.89 s passed for a hang, and the cell left. A verifier is slow only after three, so 5 s later the home counted as fit. The cell returned and left again, with a wait of 2.2 s. Since b967d3dc, a verifier that has hung runs trial batches before a planned move to it. A hub's workers do not ask for that. |
+| 20003557 at de69f1c | A phone's dial hung in a power cut. It is repeated once a newer epoch names that server, but the record and two disks had been put back, so the cell used epoch 1004 twice. The phone waited for a relay, 2.2 s too long. With no link open, a dial now compares with the last epoch that served the phone (a4c4eaf4). Taking every epoch for newer (720cb220) restarted weak phones' handshakes after a radio blackout, and made one resume 0.48 s late. |
 | 20000000, 20000254, 20000408, 20000498 at d8f4d26 | The cell was served, in a doubt that a second absence prolonged, but its status named the first server. 40367e5 names the one that it waits for. |
 | 20000378 at d8f4d26 | A false alarm of the watch, which passes with that of 775f22a |
 | 20000720 at c2a0880 | A primary had lost the store and its standbys, but a spare still heard it, so nobody recovered the cell. After 2 s of that it now counts as lost. It does not step down, since the store may be down for all. |
@@ -59,3 +59,25 @@ Earlier batches had waits of 2.2 to 3.1 s that were not traced: seed 600709 at 9
 | 2000167, 2000482, 2000776 | [An idle home server was still taken to be slow](return-to-a-slow-home.md). The log of 3000394 looks the same. |
 | 3000904, 3100088 | [Servers took themselves for spares after a restore](nobody-ran-the-election.md). |
 | 2000119, 2000753, 3000111, 3000482 | [False alarms](false-alarms-of-the-checks.md) |
+
+## False alarms about erasures
+
+The judge notes which disks must know an erasure. It kept that note with each cell's copy, but a storm spares the last copy of a cell while it wipes the folder's file of erasures.
+Each seed was replayed with a print of what the store, the files and the running servers really held:
+
+| Seed | The alarm | What was true |
+| --- | --- | --- |
+| 20003242, 20004751 | An erased rider was served | No file, running server or store had had the erasure for 3 s. |
+| 20002884 | A reply expired early | When the rider asked, only a dead server's file had the erasure. It came back and won, as the manual says. |
+
+Since 14b68245 the note goes with the file. With that judge on the source of de69f1c, the three runs have the same logs up to their old alarms, and end with those sessions excused.
+The judge now also counts on a restored store that still has the erasure, where any restore used to excuse it.
+
+| Case, in `tests/sim/test_storm_checks.py` | The old judge | The new |
+| --- | --- | --- |
+| Servers ignore an erasure that only one file has | Missed | Caught |
+| They ignore one that only the store has | Caught | Caught |
+| Nothing has it, but one cell's copy is from after it | A false alarm | Excused |
+
+The fleets `first` and `restores` of 146 seeds from 21000000 gave no alarm with it, which is too few to bound a rate. In `restores` of 34 seeds, both judges caught the same five runs with planted bugs.
+Neither caught a file that is never written, or a merge that takes erased text, in those few seeds.

@@ -19,6 +19,9 @@ In seed 10300242, all six sessions fitted one slow batch, so they waited 0.6 s a
 Its wait passed 1 s, which counts as failing on a slow verifier, 4.2 s into the fault and about 50 ms before the batch with its first token ended.
 The move threw that batch away, and the heir took 1.1 s to prefill the cell, so the session waited 2.14 s.
 
+Seeds 20002674 and 20003327 at de69f1c are the same. A new session had waited 1.1 and 1.2 s, and the running batch had 0.3 and 0.2 s to go. The heir then prefilled for 0.8 and 1.0 s before that session's turn.
+The rule for this move weighs neither the heir's prefill nor what staying would cost.
+
 Two cures are untried: leaving a slow verifier as soon as a standby is much quicker, and letting a batch that is nearly over end first.
 
 ## What was tried
