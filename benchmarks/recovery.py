@@ -8,19 +8,18 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
-from draftcell.engine.lending import helpers, lender
-from draftcell.engine.recovery import guard
+from draftcell.engine.lending import helpers
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import draw_phones, load_scenario
 from draftcell.lab.scenario.yardstick import figures
 from draftcell.lab.sim.run import simulate
+from draftcell.pool import copies
 from draftcell.settings import ControlSettings
 
 DESIGNS = {
-    "pool": (guard, {}),
+    "pool": (helpers, {}),
     "eight": (helpers, {"POOL": 9}),  # a cell has only its eight nearest neighbours
-    "fetch": (guard, {"FULL_BATCHES": 10**6}),  # a primary fetches all text from helpers that are no quicker
-    "burst": (lender, {"LEAVE_WITHIN_S": 0.0}),  # a drain moves its text as fast as it can
+    "burst": (copies, {"LEAVE_WITHIN_S": 1e9}),  # a drain moves its text as fast as it can
 }
 
 

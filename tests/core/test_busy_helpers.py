@@ -1,19 +1,12 @@
 """A verifier that has more turns than time. The story is in journal/bugs/late-turns-on-a-busy-helper.md."""
 
-from types import SimpleNamespace
-
-import numpy as np
 import pytest
 from core.test_lending import REQUEST, Desk
 from msgspec.structs import replace
 
-from draftcell.control.estimates.forecast import Speed
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.cache import Space
-from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import hosting
-from draftcell.engine.recovery.hosts import _overflow
-from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Rank
 from draftcell.protocol.phone import Request
 
 
@@ -35,6 +28,19 @@ def test_turns_that_are_using_up_the_reserve_take_the_slot_of_prefill_that_can_w
     assert (batch.prefills, len(batch.guests)) == (prefills, 8 - prefills)
 
 
+def test_a_loan_is_split_between_batches_and_leaves_prefill_its_slot():
+    desk = Desk()
+    desk.prefill.queue.add(desk.prefill.cache.open(b"queued", Request("x" * 400, 2, 10)), Rank.URGENT, 0.0)
+    for serial in 1, 2:
+        loans = [Loan(Excerpt(bytes([serial, number]), REQUEST, 0, b""), [], []) for number in range(4)]
+        desk.lender.borrowed("s0", Borrow(0, serial, None, loans, bidding=True))
+    planner = BatchPlanner(desk.verifier, desk.lender._cost, desk.prefill, desk.lender)
+    first, second = (planner.plan(desk.world.now, desk.world.now, [], queued=False) for _ in range(2))
+    assert (first.prefills, len(first.jobs)) == (1, 8)
+    parts = [(each.serial, each.first, len(each.loans), each.more) for each in (*first.guests, *second.guests)]
+    assert parts == [(1, 0, 4, False), (2, 0, 3, True), (2, 3, 1, False)]
+
+
 def test_a_new_primarys_turns_do_not_wait_behind_the_last_ones():
     desk = Desk()
     for server, cell, epoch in ("s0", 0, 1), ("s0", 1, 1), ("s1", 0, 2), ("s1", 0, 2):
@@ -51,23 +57,8 @@ def test_a_due_turn_goes_ahead_of_earlier_bids():
     assert [each.server for each in desk.lender.take_due(8, Space(desk.world.now, 8, 1000))] == ["s1", "s0"]
 
 
-def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
-    cold = np.array([[100] * 4, [100, 100, 100, 20]])
-    holdings = SimpleNamespace(staying=np.ones(2, bool), host=np.ones(4, int), whole=cold[0], cold=cold)
-    taken = _overflow(holdings, np.full(2, 100.0), np.ones(4, bool), np.arange(4.0), np.array([0.0, 320.0]), 0.1)
-    assert taken.tolist() == [False, False, True, False]
-
-
 def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():
     desk = Desk()
     desk.lender.borrowed("s1", borrow(0, 2, b"a"))
     desk.lender.borrowed("s0", borrow(0, 1, b"a"))
     assert (desk.lender.due, desk.sent) == (2, [])
-
-
-def test_a_full_helpers_round_is_taken_from_the_prefill_that_its_loss_may_leave():
-    speed = Speed(0.03, 0.117)
-    usual, full = hosting(speed, speed), hosting(speed, speed, round_s=0.8)
-    assert full[0] == pytest.approx(0.74)
-    assert sum(full) == pytest.approx(sum(usual))
-    assert hosting(speed, speed, round_s=0.2) == usual

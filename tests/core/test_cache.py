@@ -6,10 +6,10 @@ from array import array
 import pytest
 
 from draftcell.engine.prefill.cache import Cache, Space
-from draftcell.engine.prefill.text import Rank
 from draftcell.lab.sim.world import World
 from draftcell.models.base import Job
 from draftcell.models.standin.hashed import HashVerifier
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
 

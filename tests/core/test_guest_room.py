@@ -3,11 +3,10 @@
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.lending.guests import MOST_TEXTS, GuestTexts
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import Rank
 from draftcell.lab.sim.world import World
 from draftcell.models.base import Verdict
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.protocol.lending import Excerpt
+from draftcell.protocol.lending import Excerpt, Rank
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.running_hash import hash_of
 from draftcell.settings import ModelSettings

@@ -11,11 +11,10 @@ from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import Rank
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.world import World
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Warm
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Rank, Warm
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
 

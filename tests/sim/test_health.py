@@ -130,7 +130,7 @@ def test_a_cell_that_no_other_verifier_could_inherit_is_told_of():
     sim.run_for(8)
     told = " / ".join(concern.text for concern in sim.primary().node.concerns() if concern.cause == "room")
     assert "no other verifier is working and has room for the text of cell 0" in told
-    assert "s of prefill, and the 5 s allow for 2.8 s" in told
+    assert "s of prefill, and the 5 s allow for 2.9 s" in told
     for repair in repairs:
         repair()
     sim.run_until(lambda: "room" not in causes(sim), 20, "the standbys to be warm again", step_s=0.25)

@@ -1,5 +1,7 @@
 """A phone that has been admitted keeps its place, and gains none by what it claims."""
 
+from dataclasses import replace
+
 import pytest
 from simulated import LONG, Probe, events, fleet, running
 
@@ -38,7 +40,7 @@ def test_a_late_ask_that_is_refused_takes_no_share(finished):
 def test_a_reply_that_began_in_the_next_cell_does_not_wait_with_the_newcomers_on_its_return(monkeypatch):
     sim = fleet({"max_batch": 8, "fixed_ms": 40, "prefill_token_ms": 0.1}, 2, 2)
     sim.run_for(3)
-    monkeypatch.setattr("draftcell.engine.recovery.heirs.Heirs.admit", lambda *_: False)
+    monkeypatch.setattr("draftcell.pool.risks.Risk.admitting", lambda risk, cold: replace(risk, newcomers=(10**9,)))
     first = Probe(sim)
     first.send(wire.Ask(1, LONG))
     sim.run_for(0.5)
@@ -100,7 +102,7 @@ def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up
     if limit == "seats":
         monkeypatch.setattr("draftcell.engine.seating.capacity.Capacity.for_resumes", lambda _: 12)
     elif limit == "cache":
-        monkeypatch.setattr("draftcell.engine.recovery.guard.RecoveryGuard.has_room", lambda *_, **__: len(seats) < 12)
+        monkeypatch.setattr("draftcell.engine.lending.guard.Guard.has_room", lambda *_, **__: len(seats) < 12)
     else:
         monkeypatch.setattr("draftcell.engine.seating.seats.MAX_ADMITTED", 12)
     for phone in range(12):

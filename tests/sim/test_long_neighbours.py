@@ -1,11 +1,10 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
-import pytest
 from simulated import epochs, events, fleet
 
+from draftcell.engine.lending import guard
 from draftcell.engine.prefill.budget import CacheBudget
-from draftcell.engine.recovery import guard
-from draftcell.engine.recovery.bounds import GROWTH
+from draftcell.pool.snapshot import NOWHERE
 
 LONG = {"join_s": [0, 3], "draft_tokens_s": [5, 60], "prompt_bytes": [60, 100], "reply_tokens": [800, 1000]}
 FEW = {"count": 2, "prompt_bytes": [100, 300], "reply_tokens": [10, 20]}
@@ -25,7 +24,7 @@ def test_a_crowd_leaves_a_single_standby_the_time_to_prefill():
     sim = fleet(verifier, LONG | {"count": 30}, crowd, standbys=1)
     sim.run_for(11)
     estimate = sim.primary().node.cells[0].service.guard
-    assert estimate.recovery_s <= estimate.most_s / (1 - GROWTH)
+    assert estimate.recovery_s <= 1.1 * estimate.most_s
     sim.faults.inject("kill")
     sim.conclude()
 
@@ -44,7 +43,6 @@ def test_an_heir_admits_its_own_riders_after_a_failover():
     assert {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "admit", 35)} >= set(range(110, 116))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inherited text is copied first")
 def test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over():
     assert not {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "refuse", 30)} & set(range(110, 116))
 
@@ -58,7 +56,7 @@ def test_riders_of_an_heir_are_admitted_beside_hurried_copies():
 
 
 def test_a_newcomer_that_gets_no_nearer_to_admission_is_refused_whatever_holds_it(monkeypatch):
-    monkeypatch.setattr(guard.RecoveryGuard, "admit", lambda *_: False)
+    monkeypatch.setattr(guard.Guard, "admit", lambda *_: False)
     sim = fleet({"max_batch": 16, "fixed_ms": 70, "prefill_token_ms": 1, "cache_tokens": 20_000}, FEW)
     sim.run_for(25)
     assert {row["phone"] for row in events(sim, "refuse")} == {0, 1}
@@ -104,15 +102,15 @@ def test_an_heir_shares_out_texts_by_the_room_that_it_really_has(monkeypatch):
     verifier = {"max_batch": 4, "fixed_ms": 40, "prefill_token_ms": 0.5, "cache_tokens": 10_000}
     sim = fleet(verifier, LONG | {"count": 16}, lend=True)
     sim.run_for(6)
-    stale, rehost = [], guard.rehost
+    stale, survey = [], guard.Survey
 
-    def compare(placement, holdings, now):
-        if placement.homeless:
-            placement.prefill.budget.refresh(now)
-            stale.append(placement.prefill.budget.peak - holdings.peaks[0])
-        rehost(placement, holdings, now)
+    def compare(placement, *others):
+        if (placement.host == NOWHERE).any():
+            placement.prefill.budget.refresh(others[-1])
+            stale.append(placement.prefill.budget.peak - placement.own.peak)
+        return survey(placement, *others)
 
-    monkeypatch.setattr(guard, "rehost", compare)
+    monkeypatch.setattr(guard, "Survey", compare)
     sim.faults.inject("kill")
     sim.run_for(1.5)
     assert max(map(abs, stale)) < 1000, stale  # less than one reply

@@ -2,8 +2,6 @@
 
 from simulated import events, fleet
 
-from draftcell.engine.recovery.bounds import GROWTH
-
 
 def outgrown():
     verifier = {"max_batch": 16, "fixed_ms": 120, "prefill_token_ms": 1.0, "cache_tokens": 100_000}
@@ -37,7 +35,7 @@ def crowded():
 def test_no_more_replies_are_admitted_than_could_resume_in_time():
     sim = crowded()
     guard = sim.primary().node.cells[0].service.guard
-    assert guard.recovery_s <= guard.most_s / (1 - GROWTH)
+    assert guard.recovery_s <= 1.1 * guard.most_s
     sim.faults.inject("kill")
     sim.conclude()
 

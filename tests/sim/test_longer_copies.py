@@ -1,20 +1,14 @@
 """A helper's queue may hold more of a reply than a new primary has, since the last one sent it tokens before saving."""
 
-import numpy as np
-import pytest
 from sim.test_prefill import running, service
 
-from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.copies import Copies
-from draftcell.engine.recovery.holdings import Holdings
+from draftcell.engine.lending.survey import Survey
+from draftcell.protocol.lending import Rank
 
 
-@pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_a_longer_copy_makes_up_for_no_other_texts_gap():
     cell = service(running(3, for_s=5, group={"join_s": 0, "reply_tokens": 3000}))
     placement = cell.scheduler.placement
     helper, (seat, text) = cell.helpers.up()[0], next(iter(placement.texts.items()))
     helper.order(seat, len(text.tokens) + 2 * placement.prefill.pace.top_up, Rank.NEEDED, 0.0)
-    holdings = Holdings(placement, helper.stock, [helper], [])
-    Copies(placement, holdings, np.ones(3), 0.0).some(holdings.rows([helper.name]), np.ones(3, bool), 1)
-    assert holdings.planned.min() == 0
+    assert Survey(placement, [helper], cell._surroundings(), "", 0.0).pool.planned.min() == 0

@@ -177,8 +177,8 @@ def test_each_verifier_prefills_each_version_once_and_no_change_stalls_a_reply(k
     riders = {"count": 40, "prefix": "trips", "reply_tokens": [20, 100]}
     sim = fleet(CACHED, riders, prefix_bytes={"trips": 2000}, notice_bytes=12_000, notice_every_s=8, **keys)
     sim.run_for(30)
-    checker = sim.conclude()
     names = {row["name"] for row in events(sim, "notice")}
+    checker = sim.conclude()
     counts = {key: tokens for key, tokens in prefilled(sim).items() if key[1] in names}
     assert len(names) >= 4 and set(counts.values()) == {3000} and {server for server, _ in counts} > {0}
     assert checker.waits.longest_without_fault_s < 2

@@ -14,14 +14,15 @@ from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
+from draftcell.engine.lending.guard import Guard
 from draftcell.engine.lending.helpers import Helpers, pool
 from draftcell.engine.lending.lender import Lender
+from draftcell.engine.lending.placement import Placement
+from draftcell.engine.lending.survey import Surroundings
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.recovery.guard import RecoveryGuard, Surroundings
-from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating import capacity
 from draftcell.engine.seating.capacity import Capacity
@@ -142,7 +143,7 @@ class Service:
             resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now), seats.running
         )
         outbox = Outbox(primary, clock, self._next_batch_at)
-        self.guard = RecoveryGuard(placement, self.helpers, self._surroundings)
+        self.guard = Guard(placement, self.helpers, self._surroundings)
         accounts = resources.listener.accounts
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
         migrations = Migrations(context, primary.epoch, resources.holders)
@@ -158,6 +159,11 @@ class Service:
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
         resources.loop.schedulers.append(self.scheduler)
+
+    @property
+    def pooled(self) -> bool:
+        """Other servers would share this cell's turns with whichever inherited it."""
+        return self._resources.fleet.lend
 
     def close(self) -> None:
         self._resources.loop.schedulers.remove(self.scheduler)
@@ -281,7 +287,8 @@ class Service:
         most = capacity.sessions(self._resources.cost, after_loss=True)
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
         reserve = self.primary.membership.record.reserve is not None
-        return Surroundings(standbys, lenders, homes, others_s, own, self.scheduler.running, most, reserve)
+        load = self.scheduler.running, self.goodput_tokens_s()
+        return Surroundings(standbys, lenders, homes, others_s, own, *load, most, reserve)
 
     def _among_engines(self) -> engines.Reach:
         resources = self._resources

@@ -11,8 +11,8 @@ from math import inf
 from typing import NamedTuple
 
 from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
-from draftcell.engine.lending.overflow import ROUND_S
-from draftcell.engine.recovery.placement import Placement
+from draftcell.engine.lending.placement import Placement
+from draftcell.pool.forecast import ROUND_S
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S

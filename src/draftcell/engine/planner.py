@@ -14,11 +14,11 @@ from draftcell.engine.deadlines import Line
 from draftcell.engine.lending.lender import Guests, Lender
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import PRESSING, Prefill
-from draftcell.engine.prefill.text import Rank
-from draftcell.engine.recovery.bounds import MOVE_S, may_host
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
+from draftcell.pool.forecast import MOVE_S, may_host
+from draftcell.protocol.lending import Rank
 from draftcell.replication.timing import TICK_S
 
 SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
@@ -114,19 +114,16 @@ class BatchPlanner:
         return jobs, guests, due
 
     def _guests(self, cells: list[CellScheduler], slots: int, owed: int, bare: bool, space: Space) -> list[Guests]:
-        """They share the slots with this server's riders who outbid the same price, and the first come first.
-
-        A loan goes whole, and may be half of a batch, so the rest is kept for the turns that are `owed`.
-        """
+        """They share the slots with this server's riders who outbid the same price, and the first come first."""
         lender, waiting, own = self._lender, self._lender.due, 0
         if lender.hosted and self._prefill.needed and not bare:
             winners = (cell.controller.outbidding(space.now, lender.price) & cell.placement.ready for cell in cells)
             own = sum(int(np.count_nonzero(seats)) for seats in winners)
         share = max(ceil(slots * waiting / max(waiting + own, 1)), lender.overdue(space.now))
-        kept = min(owed, space.slots // 2)
-        space.slots, space.tokens = space.slots - kept, space.tokens - kept
+        kept = min(owed, space.tokens // 2)
+        space.tokens -= kept
         guests = lender.take_due(min(slots - owed, share), space)
-        space.slots, space.tokens = space.slots + kept, space.tokens + kept
+        space.tokens += kept
         lender.reprice(waiting + own, slots, waiting - lender.due, bare)
         return guests
 

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import Rank
 from draftcell.engine.probe import PROBE
 from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.sessions.session import Session
 

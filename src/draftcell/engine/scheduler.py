@@ -8,10 +8,10 @@ from draftcell.control.base import Outcome, Room
 from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.acks import Acks
 from draftcell.engine.deadlines import Deadlines
+from draftcell.engine.lending.placement import Placement
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
-from draftcell.engine.recovery.placement import Placement
 from draftcell.engine.seating.account import Accounts
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import READY, STAFF_AHEAD_S, Seat

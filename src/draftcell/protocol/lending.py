@@ -3,13 +3,34 @@
 # ruff: noqa: RUF012 (msgspec copies an empty default for each message)
 
 from collections.abc import Sequence
+from enum import IntEnum
 
 from msgspec import Struct
 
 from draftcell.protocol.engines import NOBODY, Engine, EngineId
 from draftcell.protocol.message import Message
 from draftcell.protocol.phone import Count, Finish, Request
-from draftcell.protocol.ranges import Amount, RankCode, Rate, Seconds, Slots
+from draftcell.protocol.ranges import Amount, RankCode, Rate, Seconds, Slots, Span
+
+
+class Rank(IntEnum):
+    """Why a text is prefilled. A lower rank goes first, and is dropped last."""
+
+    URGENT = 0  # its phone is waiting for a token
+    NEW = 1  # it is admitted once it is cached
+    NEEDED = 2  # a recovery would be too slow without it
+    SPARE = 3  # the verifier has nothing else to do
+    NONE = 4
+
+
+class Speed(Struct, array_like=True, frozen=True, gc=False):
+    """Of one server, as it has measured itself."""
+
+    batch_s: Span  # full, with no drafts
+    chunk_s: Rate = 0.0  # of prefill, that a running batch may also hold
+    late_s: Rate = 0.0  # for which work waits until the process gets to it
+    turns_s: Span = 1.0  # that it can give, with no drafts
+    tokens_s: Span = 1.0  # that it prefills, if it does nothing else
 
 
 class Need(Message):
@@ -55,23 +76,24 @@ class Stock(Message):
 
     poll: int
     texts: dict[bytes, tuple[Count, Amount, RankCode]]  # the reply's length, its uncached tokens, its rank if queued
-    tokens_s: Rate = 0.0  # that it would prefill in a recovery; 0 if its verifier is not working
+    speed: Speed
+    working: bool = True  # its verifier
     urgent_tokens: Amount = 0  # in its queue, for any cell
     room: Amount = 0  # in its cache, for sessions that it might inherit
     free: Amount = 0  # in its cache, for more warm text
     idle: bool = False  # it has no riders of its own
-    leaving: bool = False
-    prefixes: list[bytes] = []  # the keys of the first parts that it holds whole
+    prefixes: list[bytes] = []  # the keys of the shared parts that it holds whole
     sessions: Count = 0  # that it checks for all other cells
-    turns_s: Rate = 0.0  # that its verifier can give, with no drafts
-    leaving_s: float = 0.0  # within which it should have nothing left to check, if it is leaving
+    leaving_s: Seconds | None = None  # within which it should have nothing left to check, if it is leaving
     starting: Count = 0  # of `sessions`, those that are not yet admitted
     peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
-    batch_s: Seconds = 0.0  # of a full batch, with no drafts
     top_up: Amount = 0  # the most that a text may lack there, and still be checked
-    late_s: Seconds = 0.0  # for which work usually waits for its process
     price: Rate = 0.0  # of a slot, in tokens
     engine: Engine = Engine()
+
+    @property
+    def leaving(self) -> bool:
+        return self.leaving_s is not None
 
 
 class Loan(Struct, array_like=True, gc=False):
@@ -92,12 +114,14 @@ class Borrow(Message):
 
 class Lent(Message):
     serial: int
-    verdicts: list[tuple[list[Count], Finish]]  # for the first loans; the lender had no room for any others
+    verdicts: list[tuple[list[Count], Finish]]  # the lender had no room for any loans after these, unless `more`
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from
     objections: dict[bytes, str] = {}  # by session, if it had the text and gave no token: why, unless it was only late
     spent_s: dict[bytes, Seconds] = {}  # by session: on its grammar, for its phone to pay
     price: Rate = 0.0  # of a slot, as it is now
     engine: EngineId = NOBODY  # that gave the verdicts
+    first: Count = 0  # the loan that the first verdict is for
+    more: bool = False  # those after the last verdict will be answered later
 
 
 AboutLending = Need | Offer | Borrow | Lent | Warm | Stock

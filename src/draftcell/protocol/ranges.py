@@ -14,6 +14,7 @@ SECOND_BITS: Final = 30
 Serial = Annotated[int, Meta(ge=0, lt=2**63 - 1)]  # may have an epoch in its upper half
 Amount = Annotated[int, Meta(ge=-(2**48), le=2**48)]  # an estimate, which may be overdrawn or stand for no limit
 Seconds = Annotated[float, Meta(ge=-1e15, le=1e15)]
+Span = Annotated[float, Meta(ge=1e-9, le=1e15)]  # a time or a rate, by which others are divided
 Rate = Annotated[float, Meta(ge=0, le=1e15)]
 Line = Annotated[int, Meta(ge=0, lt=2**LINE_BITS)]
 Second = Annotated[int, Meta(ge=0, lt=2**SECOND_BITS)]

@@ -11,8 +11,8 @@ from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
-from draftcell.engine.recovery.bounds import MOVE_S
-from draftcell.engine.recovery.guard import RecoveryGuard
+from draftcell.engine.lending.guard import Guard
+from draftcell.pool.forecast import MOVE_S
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
@@ -42,7 +42,7 @@ def _warm(roomy: Successor, fit: list[Successor], plight: Plight) -> Successor:
 class Handover:
     """Owns the cell's cooldown and the progress of a handover, during one epoch."""
 
-    def __init__(self, context: Context, primary: Primary, reach: Reach, guard: RecoveryGuard) -> None:
+    def __init__(self, context: Context, primary: Primary, reach: Reach, guard: Guard) -> None:
         self.successors = Successors(context, primary)
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0

@@ -10,7 +10,8 @@ from collections.abc import Sequence
 from math import ceil
 from typing import NamedTuple
 
-from draftcell.control.estimates.forecast import Loss, Speed, wait_s
+from draftcell.pool.forecast import Loss, wait_s
+from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S

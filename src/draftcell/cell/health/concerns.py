@@ -113,7 +113,7 @@ def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern
     if in_step < wanted:
         yield Concern("standbys", f"cell {number} has {in_step} of {wanted} standbys", number)
     rooms = [successor.condition.room for successor in successors]
-    if rooms and max(rooms) < sessions and not service.guard.pooled:
+    if rooms and max(rooms) < sessions and not service.pooled:
         yield Concern(
             "room", f"cell {number} has {sessions} sessions, and no standby has room for over {max(rooms)}", number
         )

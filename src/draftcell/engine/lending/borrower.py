@@ -11,17 +11,17 @@ from dataclasses import dataclass
 from math import inf
 
 import numpy as np
+from msgspec.structs import replace
 
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
-from draftcell.control.estimates.forecast import Loss, slack_s
-from draftcell.engine.lending.helpers import Helper, Helpers, speed
-from draftcell.engine.lending.overflow import ROUND_S, Overflow
+from draftcell.engine.lending.helpers import Helper, Helpers
+from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
-from draftcell.engine.recovery.bounds import hosting
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
+from draftcell.pool.forecast import ROUND_S, Loss, hosting, slack_s
 from draftcell.protocol.lending import Borrow, Lent, Need, Offer
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 from draftcell.protocol.phone import Finish
@@ -53,6 +53,7 @@ class Out:
     sent_at: float
     until: float
     due: bool
+    answered: int = 0
 
 
 class Borrower:
@@ -78,7 +79,7 @@ class Borrower:
             lender = out.lender
             if now > out.until or (out.due and not lender.up):
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
-                self._settle(serial, [], {})
+                self._settle(self._out.pop(serial), slice(None), [], {})
             elif out.due:  # a slow answer may mean that it is lost
                 lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + HEARTBEAT_S)
         if now >= self._ask_at:
@@ -106,7 +107,7 @@ class Borrower:
             return
         helper, prefill = self._helpers.named(lender), self._scheduler.placement.prefill
         helper.engine = offer.engine
-        helper.offered_at, own = now, prefill.pace.speed._replace(chunk_s=prefill.pace.chunk_s * prefill.needed)
+        helper.offered_at, own = now, replace(prefill.pace.speed, chunk_s=prefill.pace.chunk_s * prefill.needed)
         room = Room(offer.slots, helper.number, offer.drafted_tokens, helper.lendable if prefill.needed else None)
         if room.seats is not None and self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
             room.seats = room.seats & (self._scheduler.controller.waits_s(now) > hosting(own, own)[0])
@@ -118,16 +119,20 @@ class Borrower:
         if (out := self._out.get(lent.serial)) is not None:
             if out.lender.up:
                 out.lender.stock.price = lent.price
-            self._settle(lent.serial, believed(out.hashes, out.engine, lent), lent.objections)
+            part = slice(lent.first, lent.first + len(lent.verdicts) if lent.more else None)
+            out.answered += len(out.turns[part])
+            if out.answered >= len(out.turns):
+                del self._out[lent.serial]
+            self._settle(out, part, believed(out.hashes[part], out.engine, lent), lent.objections)
 
     def _send_passed_on(self, most: int, now: float) -> None:
         """With no caches, any helper may check them. The first is the one where a crash would hold up fewest riders."""
         placement, helpers = self._scheduler.placement, self._helpers
-        own = placement.prefill.pace.speed._replace(chunk_s=0.0)
+        own = replace(placement.prefill.pace.speed, chunk_s=0.0)
         after_s, _ = hosting(own, own)
         due = placement.passed_on() & (self._scheduler.controller.waits_s(now) > after_s)
         able = [h for h in helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]
-        for helper in sorted(able, key=lambda h: (h.stock.leaving, h.stock.sessions)) if due.any() else ():
+        for helper in sorted(able, key=lambda h: (not h.staying, h.stock.sessions)) if due.any() else ():
             self._lend(helper, Room(most, helper.number, NO_LIMIT, due, due=True), now)
 
     def _send_foreign(self, most: int, now: float) -> None:
@@ -146,7 +151,7 @@ class Borrower:
         waits_s = np.where(placement.unserved & (waits_s >= 0), inf, waits_s)
         for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
             helper = self._helpers.numbered[number]
-            (pace_s, _), hosted = hosting(speed(helper.stock), own, helper.round_s), placement.hosted_on(helper)
+            (pace_s, _), hosted = hosting(helper.stock.speed, own, helper.round_s), placement.hosted_on(helper)
             if waits_s[hosted].max() <= pace_s:
                 continue
             seats = hosted & (waits_s > pace_s - after_s / 2)
@@ -162,13 +167,15 @@ class Borrower:
         winners = placement.hosted & self._scheduler.controller.outbidding(now, prices[placement.host])
         counts, lent = np.bincount(placement.host[winners]).tolist(), Counter[int]()
         for out in self._out.values():
-            lent[out.lender.number] += len(out.turns)
+            lent[out.lender.number] += len(out.turns) - out.answered
         for number, count in enumerate(counts):
             if not (count and (helper := helpers[number]).up):
                 continue
             stock, seats = helper.stock, winners & (placement.host == number)
-            size = max(round(stock.turns_s * stock.batch_s) // 2, 1)
-            enough = stock.turns_s * (2 * stock.batch_s + helper.round_trip_s + TICK_S)  # to keep its verifier busy
+            size = max(round(stock.speed.turns_s * stock.speed.batch_s) // 2, 1)
+            enough = stock.speed.turns_s * (
+                2 * stock.speed.batch_s + helper.round_trip_s + TICK_S
+            )  # to keep its verifier busy
             while count >= (size if lent[number] else 1) and lent[number] < enough:
                 self._lend(helper, Room(size, number, NO_LIMIT, seats, price=stock.price), now)
                 count, lent[number] = count - size, lent[number] + size
@@ -194,12 +201,11 @@ class Borrower:
             borrow.foreign = helper.engine != self._scheduler.placement.prefill.engine
             self._context.send(helper.name, borrow)
 
-    def _settle(self, serial: int, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
+    def _settle(self, out: Out, part: slice, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left
         out means that it had no room."""
-        out = self._out.pop(serial)
-        helper, checked, refused = out.lender, [], []
-        for (seat, job), verdict in zip(out.turns, verdicts, strict=False):
+        helper, turns, checked, refused = out.lender, out.turns[part], [], []
+        for (seat, job), verdict in zip(turns, verdicts, strict=False):
             if seat.job is job and verdict.tokens:
                 helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
                 checked.append(seat.number)
@@ -209,7 +215,7 @@ class Borrower:
                     self._helpers.objectors.setdefault(job.session, set()).add(helper.name)
                     refused.append((seat, reason))
                 self._scheduler.placement.lacking(helper, seat.number)
-        self._loop.lent(self._scheduler, out.turns, verdicts, out.engine, out.due)
+        self._loop.lent(self._scheduler, turns, verdicts, out.engine, out.due)
         for seat, reason in refused:
             if self._scheduler.placement.hopeless(seat.number):
                 self._scheduler.reject(seat, reason, self._context.clock.time())

@@ -5,9 +5,9 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
+from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import Verdict
-from draftcell.protocol.lending import Excerpt, Warm
+from draftcell.protocol.lending import Excerpt, Rank, Warm
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, STATUS_EVERY_S
 from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.session import TOKEN_BYTES

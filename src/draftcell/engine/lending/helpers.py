@@ -12,13 +12,12 @@ from typing import cast
 import numpy as np
 
 from draftcell.control.estimates.crowd import one_by_one
-from draftcell.control.estimates.forecast import Speed
-from draftcell.engine.prefill.pace import chunk_s
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT, Job
+from draftcell.pool.forecast import turn_s
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.lending import Excerpt, Loan, Stock, Warm
+from draftcell.protocol.lending import Excerpt, Loan, Rank, Speed, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
@@ -30,22 +29,13 @@ MISSED = 1 / 8
 CALM_POLLS_S = 16
 QUICK_POLL_S = HEARTBEAT_S / 2  # while a phone waits for the helper's prefill
 NOTHING = -NO_LIMIT
-NO_STOCK = Stock(0, 0, {})
+NO_STOCK = Stock(0, 0, {}, Speed(HEARTBEAT_S), working=False)
 
 
 def pool(servers: list[str], home: str) -> list[str]:
     """The servers nearest to a cell's home in the ring. Whoever inherits the cell then finds what they hold."""
     at, nearest = servers.index(home), (step * side for step in range(POOL) for side in (1, -1))
     return list(dict.fromkeys(servers[(at + step) % len(servers)] for step in nearest))[:POOL]
-
-
-def speed(stock: Stock) -> Speed:
-    return Speed(stock.batch_s, chunk_s(stock.batch_s), stock.late_s)
-
-
-def turn_s(stock: Stock, sessions: int) -> float:
-    """What a verifier is compared by: a batch, after one turn for each of its sessions at its measured speed."""
-    return stock.batch_s + stock.late_s + sessions / max(stock.turns_s, 1)
 
 
 class Helper:
@@ -77,7 +67,7 @@ class Helper:
 
     @property
     def up(self) -> bool:
-        return self.stock.tokens_s > 0
+        return self.stock.working
 
     @property
     def staying(self) -> bool:
@@ -92,12 +82,11 @@ class Helper:
     @property
     def round_s(self) -> float:
         """For one turn each, of the admitted sessions that it checks."""
-        return (self.stock.sessions - self.stock.starting + self.sessions) / max(self.stock.turns_s, 1)
+        return (self.stock.sessions - self.stock.starting + self.sessions) / self.stock.speed.turns_s
 
     @property
     def turn_s(self) -> float:
-        """As `turn_s`, for a guest. Its loan also takes a round trip, and waits for others to go with it."""
-        return turn_s(self.stock, self.stock.sessions + self.sessions) + self.stock.batch_s + self.round_trip_s
+        return turn_s(self.stock.speed, self.stock.sessions + self.sessions, self.round_trip_s)
 
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
@@ -207,7 +196,7 @@ class Helpers:
     def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> Helper | None:
         if (helper := self._followed.get(name)) is None or stock.poll != helper.poll:
             return None
-        self.changed |= helper.up != (stock.tokens_s > 0)
+        self.changed |= helper.up != stock.working
         helper.take_stock(stock, seats)
         helper.round_trip_s = self._context.round_trip_s(name)
         rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)

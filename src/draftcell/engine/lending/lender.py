@@ -6,6 +6,7 @@ A lender commits nothing and keeps nothing but text that the borrower also has, 
 from array import array
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
+from copy import copy
 from dataclasses import dataclass
 from math import inf
 from typing import cast
@@ -20,11 +21,12 @@ from draftcell.engine.lending.offers import Offers
 from draftcell.engine.lending.price import DEAREST, next_price
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import Job, Verdict
+from draftcell.pool.copies import LEAVE_WITHIN_S
 from draftcell.ports import Clock
 from draftcell.protocol.engines import Engine
-from draftcell.protocol.lending import Borrow, Lent, Stock, Warm
+from draftcell.protocol.lending import Borrow, Lent, Rank, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
 from draftcell.protocol.phone import Finish
@@ -32,7 +34,6 @@ from draftcell.sessions.running_hash import EMPTY, hash_at
 from draftcell.sessions.session import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
-LEAVE_WITHIN_S = 14.0  # for a draining server's text to move, of the 25 s that SIGTERM gives it
 GUEST_SMOOTHING = 0.05
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
@@ -48,6 +49,8 @@ class Guests:
     until: float
     due_at: float = inf
     wanted_at: float = inf
+    first: int = 0  # of the loan's sequences, if it was split between batches
+    more: bool = False  # the rest of them will be answered later
 
 
 class Lender:
@@ -116,22 +119,18 @@ class Lender:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
         self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm.most_sessions)
         texts = self.texts.warm(warm, self._clock.time())
-        stock = self.summary(warm.cell, sessions, leaving)
-        return replace(stock, poll=warm.poll, texts=texts, tokens_s=stock.tokens_s * working)
+        return replace(self.summary(warm.cell, sessions, leaving), poll=warm.poll, texts=texts, working=working)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
         """What this verifier could do for a cell."""
         prefill, now = self._prefill, self._clock.time()
         self._leave_by = min(self._leave_by, now + LEAVE_WITHIN_S) if leaving else inf
-        every = sessions + self.hosted
         cache = prefill.queue.tokens(Rank.URGENT), prefill.budget.offered(now), prefill.budget.free
-        stock = Stock(
-            cell, 0, {}, prefill.pace.tokens_s(every), *cache, not sessions, leaving, prefill.cache.prefixes()
-        )
-        stock.sessions = every - self.texts.cells[cell].sessions
-        stock.leaving_s, stock.turns_s = self._leave_by - now, self._cost.turns_s
+        stock = Stock(cell, 0, {}, prefill.pace.speed, True, *cache, not sessions, prefill.cache.prefixes())
+        stock.sessions = sessions + self.hosted - self.texts.cells[cell].sessions
+        stock.leaving_s = self._leave_by - now if leaving else None
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
-        stock.engine, (stock.batch_s, _, stock.late_s) = self.engine, prefill.pace.speed
+        stock.engine = self.engine
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:
@@ -169,22 +168,23 @@ class Lender:
         for group in [each for each in self._due if each.cell == borrow.cell and each.server != server]:
             if group.serial < borrow.serial:
                 self._due.remove(group)
-                self._send(group.server, Lent(group.cell, group.serial, [], []))
+                self._send(group.server, Lent(group.cell, group.serial, [], [], first=group.first))
 
     def take_due(self, slots: int, space: Space) -> list[Guests]:
-        """Whole loans until so many slots are taken, since a turn that goes back loses two batches."""
-        return self._take(self._due, slots, space.slots, space)
+        return self._take(self._due, min(slots, space.slots), space)
 
     def take_offered(self, space: Space) -> list[Guests]:
         """Guests for the slots that are left."""
         if not self._offered:
             return []
         slots, _ = self.offers.room(self._cost.max_batch - space.slots)
-        return self._take(self._offered, slots, slots, space)
+        return self._take(self._offered, slots, space)
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         for group in guests:
-            lent = Lent(group.cell, group.serial, [], [], price=self.price, engine=self.engine.identity)
+            lent = Lent(
+                group.cell, group.serial, [], [], {}, {}, self.price, self.engine.identity, group.first, group.more
+            )
             for loan in group.loans:
                 if loan is None:
                     lent.verdicts.append(([], Finish.NOT_YET))
@@ -201,22 +201,23 @@ class Lender:
                 self.texts.checked(group.cell, text, job.position, verdict)
             self._send(group.server, lent)
 
-    def _take(self, waiting: deque[Guests], enough: int, slots: int, space: Space) -> list[Guests]:
-        """Those that do not fit go back."""
+    def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
+        """The rest of a loan waits for the next batch, since a turn that goes back loses two. An offer's goes back."""
         taken: list[Guests] = []
         most_prefill = TOP_UPS * self._prefill.pace.top_up if waiting else 0
-        spare = slots - enough
-        while waiting and (slots > spare or space.now > waiting[0].until):
-            if taken and len(waiting[0].loans) > slots:
-                break
+        while waiting and (slots > 0 or space.now > waiting[0].until):
             group = waiting.popleft()
-            loans, group.loans = group.loans[: slots if space.now <= group.until else 0], []
+            count = slots if space.now <= group.until else 0
+            rest, loans, group.loans = copy(group), group.loans[:count], []
             for loan in loans:
                 if loan is not None and self._lacks(*loan, most_prefill):
                     loan = None
                 elif loan is not None and not self._check(*loan, most_prefill, space):
                     break
                 group.loans.append(loan)
+            if waiting is self._due and 0 < len(group.loans) == count < len(rest.loans):
+                rest.loans, rest.first, group.more = rest.loans[count:], rest.first + count, True
+                waiting.appendleft(rest)
             slots -= len(group.loans)
             if any(group.loans):
                 taken.append(group)

@@ -9,13 +9,11 @@ sent only its own.
 
 import numpy as np
 
-from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helper, Helpers
-from draftcell.protocol.lending import Stock
+from draftcell.engine.lending.survey import Surroundings
+from draftcell.pool.forecast import ROUND_S
 from draftcell.protocol.limits import MAX_SEATS
-
-ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
 
 
 def spill(sessions: Floats, turns_s: Floats) -> tuple[Floats, float]:
@@ -38,18 +36,17 @@ class Overflow:
         self._owed: dict[Helper, float] = {}
         self.seats: dict[Helper, Flags] = {}  # for each helper that may check only these
 
-    def review(
-        self, own: Stock, lenders: list[str], standbys: list[str], origins: dict[int, str], running: int, now: float
-    ) -> int:
+    def review(self, around: Surroundings, origins: dict[int, str], now: float) -> int:
         """Returns how many of the cell's sessions are now counted as checked elsewhere. `origins` goes by seat."""
-        overfull = running and own.sessions > ROUND_S * own.turns_s
-        asked = (lenders or standbys) if self._helpers.passed_on else lenders if overfull else []
+        own, lenders, running = around.own, around.lenders, around.running
+        overfull = running and own.sessions > ROUND_S * own.speed.turns_s
+        asked = (lenders or around.standbys) if self._helpers.passed_on else lenders if overfull else []
         self._helpers.follow([*asked, *origins.values()], now)
         able = (
             helper for helper in self._helpers.up() if not helper.stock.leaving and helper.engine == own.engine.identity
         )
         pool = [helper for helper in able if lenders or helper.name in origins.values()]
-        loads = np.array([(stock.sessions, stock.turns_s) for stock in (own, *(helper.stock for helper in pool))])
+        loads = np.array([(stock.sessions, stock.speed.turns_s) for stock in (own, *(each.stock for each in pool))])
         taken, self._round_s = spill(loads[:, 0], loads[:, 1])
         taken *= running / max(own.sessions, 1)
         self.seats = {}

@@ -13,8 +13,9 @@ from math import ceil, inf
 import numpy as np
 
 from draftcell.engine.prefill.cache import WARM_PART, Cache
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
+from draftcell.protocol.lending import Rank
 from draftcell.replication.timing import GIVE_UP_S
 
 NEW_PART = 0.9  # of the cache; the rest is for sessions that resume, and for replies that grow unevenly

@@ -5,8 +5,9 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from math import inf
 
-from draftcell.engine.prefill.text import CachedText, Entry, Rank
+from draftcell.engine.prefill.text import CachedText, Entry
 from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_BYTES, TOKEN_TYPE
 

@@ -2,20 +2,12 @@
 
 from math import inf
 
-import numpy as np
-
-from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART, VerifierCost
-from draftcell.control.estimates.crowd import Floats
-from draftcell.control.estimates.forecast import Speed
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
+from draftcell.protocol.lending import Speed
 
 CHUNK_BATCHES = 2  # so that a chunk spreads a batch's fixed cost
 LEAST_CHUNK, MOST_CHUNK = 0.09, 0.3  # of the longest wait
 TOP_UP_PART = 0.25  # of a batch's time, that one check may spend on prefill
-
-
-def chunk_s(batch_s: float) -> float:
-    """The most prefill in one batch, on a verifier whose full batches take so long without it."""
-    return min(max(LEAST_CHUNK * LONGEST_WAIT_S, CHUNK_BATCHES * batch_s), MOST_CHUNK * LONGEST_WAIT_S)
 
 
 class PrefillPace:
@@ -37,11 +29,14 @@ class PrefillPace:
 
     @property
     def chunk_s(self) -> float:
-        return chunk_s(self.batch_s)
+        """The most prefill in one batch."""
+        return min(max(LEAST_CHUNK * LONGEST_WAIT_S, CHUNK_BATCHES * self.batch_s), MOST_CHUNK * LONGEST_WAIT_S)
 
     @property
     def speed(self) -> Speed:
-        return Speed(self.batch_s, self.chunk_s, self._cost.late_s)
+        cost, batch_s = self._cost, self.batch_s
+        chunk_s = min(self.chunk_s, max(self._max_batch_tokens - cost.max_batch, 1) * cost.prefill_token_s)
+        return Speed(batch_s, chunk_s, cost.late_s, cost.turns_s, 1 / cost.prefill_token_s)
 
     @property
     def slot_tokens(self) -> float:
@@ -74,25 +69,3 @@ class PrefillPace:
 
     def tokens(self, seconds: float) -> int:
         return max(int(seconds / self._cost.prefill_token_s), 1)
-
-    def tokens_s(self, sessions: int) -> float:
-        """How fast this verifier prefills while it gives so many sessions only their turns."""
-        return float(self.rates(np.array(sessions)))
-
-    def rates(self, sessions: Floats) -> Floats:
-        """The same for each of these counts."""
-        prefill_s, batch_s = self._cost.prefill_token_s, self.batch_s
-        chunk_s = min(self.chunk_s, max(self._max_batch_tokens - self._cost.max_batch, 1) * prefill_s)
-        turns = sessions * batch_s / self._cost.max_batch / LONGEST_WAIT_S
-        return np.maximum(np.minimum(chunk_s / (chunk_s + batch_s), 1 - turns), 1 - TURNS_PART) / prefill_s
-
-    def crowded_rates(self, sessions: Floats) -> Floats:
-        """The same, erring low. A round takes whole batches, and prefill has a slot in each."""
-        slots = self._cost.max_batch
-        return self.rates(slots * np.ceil(sessions / max(slots - 1, 1)))
-
-    def most_sessions(self, rates: Floats) -> Floats:
-        """With which `crowded_rates` are at least these, or as high as they can be. Endless if they always are."""
-        parts = np.minimum(rates, self.tokens_s(0)) * self._cost.prefill_token_s
-        batches = np.floor((1 - parts) * LONGEST_WAIT_S / self.batch_s + 1e-9).clip(1)
-        return np.where(parts > 1 - TURNS_PART + 1e-9, batches * max(self._cost.max_batch - 1, 1), inf)

@@ -5,8 +5,9 @@ from math import inf
 from operator import attrgetter
 
 from draftcell.engine.prefill.cache import Cache, Space
-from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
+from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import NO_LIMIT, Job
+from draftcell.protocol.lending import Rank
 
 HELD_S = 3.0  # past its deadline, that hurried copies may keep a new session's text from being prefilled at all
 HELD_EVERY = 4  # batches, in one of which such texts then go first

@@ -5,9 +5,11 @@ from draftcell.engine.prefill.budget import CacheBudget
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.queue import PrefillQueue
-from draftcell.engine.prefill.text import AT_ONCE, CachedText, Rank
+from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import Job, Verifier
+from draftcell.pool.forecast import prefill_rate
 from draftcell.protocol.engines import identity
+from draftcell.protocol.lending import Rank
 
 REFRESH_EVERY_S = 0.25
 PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
@@ -61,4 +63,4 @@ class Prefill:
             self.cache.sweep(now)
             if self.needed:
                 self.budget.refresh(now)
-                self.cache.token_s = 1 / self.pace.tokens_s(0)
+                self.cache.token_s = 1 / prefill_rate(self.pace.speed, 0)

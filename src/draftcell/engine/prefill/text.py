@@ -3,23 +3,13 @@
 from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from enum import IntEnum
 from math import inf
 
 from draftcell.models.base import Job
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
 
 AT_ONCE = -inf  # the deadline of a copy without which a loss would break a promise
-
-
-class Rank(IntEnum):
-    """Why a text is prefilled. A lower rank goes first, and is dropped last."""
-
-    URGENT = 0  # its phone is waiting for a token
-    NEW = 1  # it is admitted once it is cached
-    NEEDED = 2  # a recovery would be too slow without it
-    SPARE = 3  # the verifier has nothing else to do
-    NONE = 4
 
 
 @dataclass(slots=True, eq=False)

@@ -11,12 +11,13 @@ from functools import partial
 
 from msgspec.json import encode as json
 
-from draftcell.engine.prefill.text import CachedText, Rank
+from draftcell.engine.prefill.text import CachedText
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
 from draftcell.models import notices
 from draftcell.models.notices import Notice
 from draftcell.models.tools import tool_grammar
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.peer import OPERATOR, Head, Piece
 from draftcell.protocol.phone import Decoding, Finish, Posted, Request, encode
 from draftcell.sessions.erasures import owner

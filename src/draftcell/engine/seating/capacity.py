@@ -14,8 +14,8 @@ from math import ceil
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
-from draftcell.control.estimates.forecast import STEPS
 from draftcell.engine.runner import BatchRunner
+from draftcell.pool.forecast import STEPS
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
 from draftcell.settings import Fleet
 

@@ -5,7 +5,7 @@ from functools import partial
 from math import inf
 
 from draftcell.engine.engines import Engines
-from draftcell.engine.recovery.guard import RecoveryGuard
+from draftcell.engine.lending.guard import Guard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted, full
@@ -60,7 +60,7 @@ class SessionManager:
         scheduler: CellScheduler,
         migrations: Migrations,
         composer: Composer,
-        guard: RecoveryGuard,
+        guard: Guard,
         room: Capacity,
         engines: Engines,
     ) -> None:

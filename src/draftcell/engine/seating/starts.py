@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
+from draftcell.engine.lending.guard import Guard
 from draftcell.engine.lending.helpers import Helpers
-from draftcell.engine.recovery.guard import RecoveryGuard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.seat import STAFF_AHEAD_S, Seat
@@ -32,7 +32,7 @@ class Start(NamedTuple):
 class Starts:
     """Owns the seats that are starting. A crowd may wait for its prefill, so only those that are cached are visited."""
 
-    def __init__(self, scheduler: CellScheduler, guard: RecoveryGuard, capacity: Capacity) -> None:
+    def __init__(self, scheduler: CellScheduler, guard: Guard, capacity: Capacity) -> None:
         request = scheduler.primary.request
         self._planned = request is not None and not request.unhealthy  # such a handover earns no extra time
         self._scheduler = scheduler

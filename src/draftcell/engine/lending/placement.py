@@ -14,19 +14,19 @@ import numpy as np
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.guests import MOST_TEXTS
-from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers, turn_s
+from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
-from draftcell.engine.prefill.text import CachedText, Rank
-from draftcell.engine.recovery.bounds import hosting
+from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT, Job
+from draftcell.pool.forecast import hosting, turn_s
+from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.lending import Stock
+from draftcell.protocol.lending import Rank, Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.table import Session
 
-HOME, NOWHERE = 0, -1  # other hosts are helpers' numbers
 MOST_OBJECTORS = 2
 HERE = ""  # the engine at home, among a session's objectors
 
@@ -52,7 +52,7 @@ class Placement:
     ) -> None:
         self.texts: dict[int, CachedText] = {}
         self.seats: dict[bytes, int] = {}  # by session
-        self.host = np.full(MAX_SEATS, HOME)
+        self.host = np.full(MAX_SEATS, HOME)  # or NOWHERE, or a helper's number
         self.ready = np.ones(MAX_SEATS, dtype=bool)  # can be checked at home
         self.hosted = np.zeros(MAX_SEATS, dtype=bool)  # can be checked on its helper
         self.unserved = np.zeros(MAX_SEATS, dtype=bool)  # has had no turn there yet
@@ -70,7 +70,6 @@ class Placement:
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.spilled = 0  # sessions whose turns overflow to other verifiers, if there are no caches
-        self.stand_ins: list[str] = []  # may check a reply that is passed on, however slow they are
         self.prefill = prefill
         self._helpers = helpers
         self._left_s = left_s
@@ -100,9 +99,9 @@ class Placement:
         return sum(tokens for seat, tokens in self._with_check.items() if not self.unadmitted[seat])
 
     @property
-    def _promised(self) -> int:
-        """The same, with the newcomers'."""
-        return sum(self._with_check.values())
+    def allowance(self) -> int:
+        """The tokens that further checks may prefill, beside all of those."""
+        return max(self.prefill.pace.with_checks - sum(self._with_check.values()), 0)
 
     def begin(self, session: bytes) -> None:
         """Even without lending, this verifier may go on checking the session once its rider has moved away."""
@@ -195,12 +194,8 @@ class Placement:
 
     def quicker(self, helper: Helper) -> bool:
         """A session would have its turns sooner there than at home."""
-        return self.own.leaving or helper.turn_s < turn_s(self.own, self.own.sessions + self.at_home)
-
-    def belongs_at_home(self, helper: Helper) -> bool:
-        """One of that helper's sessions would not be sent back there, once it had come home."""
-        home_s = turn_s(self.own, self.own.sessions + self.at_home + 1)
-        return not helper.may_host or home_s <= helper.turn_s - 1 / max(helper.stock.turns_s, 1)
+        own = self.own
+        return own.leaving or helper.turn_s < turn_s(own.speed, own.sessions + self.at_home)
 
     def find_refuge(self, text: CachedText, checkers: list[Helper]) -> bool:
         """For a session that is about to resume, and has no room at home. A verifier that checks it still has room."""
@@ -229,20 +224,20 @@ class Placement:
         if not cached:
             helper.order(seat, len(text.tokens), self._rank(seat), text.deadline)
 
-    def deadlines(self, seats: Ints, now: float) -> Floats:
-        """By when each should be cached. One that has not started here has the time that it was given on arrival."""
-        deadlines = np.zeros(MAX_SEATS)
-        deadlines[seats] = [self.texts[seat].deadline for seat in seats.tolist()]
-        waiting, (*_, promised_s) = self._left_s(now)
-        deadlines[waiting] = now + promised_s
-        return deadlines[seats]
+    def copy(self, seat: int, helper: Helper | None, rank: Rank, deadline: float) -> None:
+        """Have that verifier prefill the text, though it is not the host."""
+        if helper is None:
+            self.prefill.queue.add(self.texts[seat], rank, deadline)
+        else:
+            helper.order(seat, len(self.texts[seat].tokens), rank, deadline)
 
-    def waits_s(self, seats: Ints, now: float) -> Floats:
-        """How long each has waited for its turn, or 0 if it is having one."""
-        waits_s = np.zeros(MAX_SEATS)
+    def times_s(self, seats: Ints, now: float) -> tuple[Floats, Floats]:
+        """How long each has waited, and has left. One that has not started here has the time given on its arrival."""
+        waited_s, left_s = np.zeros((2, MAX_SEATS))
+        left_s[seats] = [self.texts[seat].deadline - now for seat in seats.tolist()]
         waiting, (*_, promised_s) = self._left_s(now)
-        waits_s[waiting] = LONGEST_WAIT_S - promised_s
-        return waits_s[seats]
+        waited_s[waiting], left_s[waiting] = LONGEST_WAIT_S - promised_s, promised_s
+        return waited_s[seats], left_s[seats]
 
     def await_phone(self, seat: int, now: float) -> None:
         """The text was inherited, but its phone may have left. Until the phone claims it, others' texts come first."""
@@ -298,7 +293,7 @@ class Placement:
         if not self.prefill.needed:
             return ~self.passed_on() if self._helpers.passed_on or self.abroad else None
         queued, done, self._prefilled = self._queued, self._prefilled, []
-        most = max(self.prefill.pace.with_checks - self._promised, 0) if queued else 0
+        most = self.allowance if queued else 0
         for seat in (*done, *islice(queued, self.prefill.max_batch)):
             if (text := queued.pop(seat, None)) is not None:
                 queued[seat] = text
@@ -333,8 +328,7 @@ class Placement:
 
     def _allowance(self, seat: int, most: int) -> float:
         """For its next check to prefill."""
-        pace, others = self.prefill.pace, self._promised - self._with_check.get(seat, 0)
-        return min(max(pace.with_checks - others, pace.with_any_check), most)
+        return min(max(self.allowance + self._with_check.get(seat, 0), self.prefill.pace.with_any_check), most)
 
     def bring_home(self, seat: int) -> None:
         if self.foreign[seat]:
@@ -395,10 +389,12 @@ class Placement:
             self._unhost(seat)
         return True
 
-    def suspect(self, seat: int) -> bool:
-        """It may crash every engine, if only by its prefill, so no copy of it is made."""
-        key, helpers = self.texts[seat].entry.key, self._helpers
-        return key in helpers.on_trial or len(helpers.objectors.get(key, ())) >= MOST_OBJECTORS
+    def suspects(self) -> list[int]:
+        """The seats that may crash every engine, if only by their prefill, so that no copy of them is made."""
+        helpers, seats = self._helpers, self._objected()
+        return [
+            seats[k] for k, names in helpers.objectors.items() if k in helpers.on_trial or len(names) >= MOST_OBJECTORS
+        ]
 
     def sent(self, session: bytes, helper: Helper) -> None:
         if session in self._helpers.on_trial:

@@ -1,0 +1,243 @@
+"""Reviewing a cell's pool of verifiers, carrying out the plan, and admitting sessions by it until the next review."""
+
+from collections import deque
+from collections.abc import Callable
+from itertools import compress
+from math import ceil, inf
+
+import numpy as np
+from msgspec.structs import replace
+
+from draftcell.engine.lending.helpers import Helpers
+from draftcell.engine.lending.overflow import Overflow
+from draftcell.engine.lending.placement import Placement
+from draftcell.engine.lending.survey import Surroundings, Survey
+from draftcell.engine.prefill.state import REFRESH_EVERY_S
+from draftcell.engine.prefill.text import AT_ONCE
+from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
+from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s
+from draftcell.pool.plan import Plan, make_plan
+from draftcell.pool.snapshot import HOME
+from draftcell.protocol.lending import Rank
+from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.phone import Request
+
+
+class Guard:
+    """Owns the latest plan, what admission has since spent of it, and the wish for a planned move."""
+
+    def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
+        self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
+        self.overflow = Overflow(helpers)
+        self._placement = placement
+        self._helpers = helpers
+        self._surroundings = surroundings
+        self._latest: tuple[Survey, Plan] | None = None
+        self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
+        self._nearest = inf, inf  # the least prefill that the move has needed, and when
+        self._others_s, self._room = 0.0, inf  # of the heirs' time, and of the pool's caches
+        self._sent = deque([0], maxlen=3)  # by review, the room of new sessions that helpers may not yet have counted
+        self._most_started = inf  # of this verifier's count of admissions, for a neighbour's failover to fit
+        self._started = 0  # that count, when the other cells' failovers were last read
+        self._refused = inf  # the least cold text that this plan has had no time for
+        self._reviewed_at = self._resuming_until = self._restarting_until = -inf
+        self._open_at = inf  # when the forecast last had time for one more session
+
+    @property
+    def recovery_s(self) -> float:
+        """Of prefill, if this server were lost."""
+        return self._placement.recovery_s + self._others_s
+
+    @property
+    def most_s(self) -> float:
+        """That the forecast has time for."""
+        return failover_s(self._placement.prefill.pace.speed)
+
+    @property
+    def outgrown(self) -> bool:
+        return self._latest is not None and self._latest[1].outgrown
+
+    @property
+    def hosted(self) -> bool:
+        """Some sessions are checked on other verifiers."""
+        return self._placement.away > 0
+
+    @property
+    def move_s(self) -> float:
+        """Of prefill, that the planned handover would leave to do."""
+        return self._latest[1].move.prefill_s if self._latest and self._placement.texts else 0.0
+
+    def ready_for(self, successor: str, now: float) -> bool:
+        """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
+        self._helpers.changed |= successor != self._successor
+        self._successor, self._wanted_at = successor, now
+        return not self._placement.texts or self._ready(now)
+
+    def shut(self, now: float) -> bool:
+        """New sessions wait for the forecast to fit for as long as a seat is kept, and are then refused."""
+        return now > self._open_at + SEAT_KEPT_S
+
+    def tick(self, now: float, elapsed_s: float) -> None:
+        placement, helpers = self._placement, self._helpers
+        due = now >= self._reviewed_at + REFRESH_EVERY_S
+        if due and not placement.prefill.needed:
+            self._reviewed_at = now
+            placement.spilled = self.overflow.review(self._surroundings(), placement.origins(now), now)
+        elif due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
+            self._review(now)
+        helpers.tick(now, elapsed_s, placement.texts)
+
+    def objection(self, session: bytes, request: Request, now: float) -> str:
+        if not (prefill := self._placement.prefill).needed:
+            return ""
+        text = prefill.cache.open(session, request)
+        too_long = prefill.budget.too_long(text)
+        prefill.close(text, now)
+        return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
+
+    def has_room(self, session: bytes, request: Request, now: float, new: bool) -> bool:
+        placement, prefill = self._placement, self._placement.prefill
+        if not prefill.needed or session in placement.seats:
+            return True
+        if new and (self.shut(now) or now < self._resuming_until):
+            return False
+        text, most, staying = prefill.cache.open(session, request), self._room - sum(self._sent), []
+        if self._latest is not None:
+            survey, plan = self._latest
+            staying = list(compress(survey.helpers, survey.pool.staying[1:]))
+            # A verifier that checks nothing takes any one text that fits, or the longest would be refused for ever.
+            if prefill.budget.peak and now > self._restarting_until:
+                most = min(most, plan.most_peak - sum(self._sent))
+        needed = text.entry.tokens + text.longest
+        if new and placement.destination(text) is not None and prefill.budget.peak + needed <= most:
+            fits = True
+            self._sent[-1] += needed
+        elif new and placement.own.leaving and not staying and self.move_s > MOVE_S:
+            fits = False  # a drain is waiting for the text that there is, and no other verifier may check it
+        else:
+            fits = prefill.budget.admits(text, new, most, now) or (not new and placement.find_refuge(text, staying))
+        prefill.close(text, now)
+        if not (fits or new):
+            self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
+        return fits
+
+    def admit(self, seat: int, now: float) -> bool:
+        """A session starts once it can have a turn, since it is owed one soon after its first ack.
+
+        A new one also waits for sessions that resume, and until every loss would fit with it.
+        """
+        placement, budget = self._placement, self._placement.prefill.budget
+        if not placement.unadmitted[seat]:
+            return placement.cached(seat)
+        if self._helpers.hurried or placement.homeless or not placement.cached(seat) or self._latest is None:
+            return False
+        (survey, plan), text, at_home = self._latest, placement.texts[seat], bool(placement.ready[seat])
+        if budget.started != self._started:  # another cell of this server has spent from the same time
+            self._others_s, self._started = sum(self._surroundings().others_s), budget.started
+        if (at_home and not self._has_turn(plan)) or (
+            cold := survey.cold(seat, text, plan.failover.heirs)
+        ) >= self._refused:
+            return False
+        if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s:
+            self._refused = cold
+            return False
+        # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
+        if at_home and (self._ready(now) or now < self._ready_at + MOVE_S or now > self._nearest[1] + COPY_S):
+            if not (move := plan.move.admitting(survey.cold(seat, text, plan.move.heirs))).fits:
+                return False
+            plan.move = move
+        plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
+        budget.started = self._started = budget.started + at_home
+        return True
+
+    def _has_turn(self, plan: Plan) -> bool:
+        """If the copies' lag alone were pressing, they would be hurried for ever, and an heir's riders kept out."""
+        failover = plan.failover.admitting(0)
+        lagging = (failover.heirs & failover.pool.homes).any() and failover.lag_s > MARGIN * self.most_s
+        return self._placement.prefill.budget.started + 1 <= self._most_started and not lagging
+
+    def _ready(self, now: float) -> bool:
+        if self._latest is None:
+            return False
+        survey, plan = self._latest
+        if ready := bool((plan.move.pool.successor & survey.rows([self._successor])).any()) and plan.move.fits:
+            self._ready_at = now
+        return ready
+
+    def _review(self, now: float) -> None:
+        placement, helpers, budget = self._placement, self._helpers, self._placement.prefill.budget
+        if homeless := placement.homeless:  # an heir counted twice the texts that it had checked for the last primary
+            budget.refresh(now)
+        around, self._reviewed_at = self._surroundings(), now
+        placement.own = replace(around.own, sessions=around.own.sessions - placement.at_home)
+        placement.most_at_home = around.most_sessions - placement.own.sessions
+        hosts = [helpers.numbered[number].name for number in set(placement.host[placement.host > HOME].tolist())]
+        helpers.follow([*around.standbys, *around.lenders, *hosts], now)
+        if not helpers.heard_all(now) and (placement.away or not placement.texts) and (around.lenders or hosts):
+            return
+        helpers.changed = placement.homeless = False
+        survey = Survey(placement, helpers.up(), around, self._successor * (now < self._wanted_at + MOVE_S), now)
+        self._latest = survey, plan = survey, make_plan(survey.pool)
+        self._move_text(survey, plan, now)
+        if homeless:
+            budget.refresh(now)
+        self._tell_helpers(survey, plan, now)
+        self._limit_admission(around, plan, now)
+
+    def _move_text(self, survey: Survey, plan: Plan, now: float) -> None:
+        placement, helpers, seats = self._placement, [None, *survey.helpers], survey.seats.tolist()
+        for column, row, cached in plan.moves:
+            placement.texts[seats[column]].deadline = now + float(survey.pool.left_s[column])
+            placement.assign(seats[column], helpers[row], cached)
+        for (row, column), rank in plan.orders.items():
+            placement.copy(seats[column], helpers[row], rank, now + COPY_S)
+        for row, column in np.argwhere(plan.hurried).tolist():
+            if plan.orders.get((row, column), plan.failover.pool.rank[row, column]) == Rank.NEEDED:
+                placement.copy(seats[column], helpers[row], Rank.NEW, AT_ONCE)
+        for row, column in np.argwhere(plan.surplus).tolist():
+            survey.helpers[row - 1].forget(placement.texts[seats[column]], seats[column])
+        placement.cached_at = {key: at for key, at in placement.cached_at.items() if now < at[1] + PROMISED_WAIT_S}
+
+    def _tell_helpers(self, survey: Survey, plan: Plan, now: float) -> None:
+        placement, pool, heirs = self._placement, plan.failover.pool, plan.failover.heirs
+        self._room = float(pool.room[heirs].sum()) if heirs.any() else inf
+        offering = pool.staying & ~plan.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
+        lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
+        for row, helper in enumerate(survey.helpers, start=1):
+            helper.mark(bool(plan.slow[row]))
+            helper.claim = ceil(heirs[row] * pool.room[row] / max(self._room, 1) * max(placement.own.peak, 1))
+            helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
+            helper.may_host, helper.lendable[:] = bool(plan.may_host[row]), False
+            helper.lendable[survey.seats] = lendable[row]
+            sessions = int(np.count_nonzero(placement.host == helper.number))
+            if helper.sessions and not sessions:
+                helper.poll_at = now  # it may be waiting to stop
+            helper.sessions = sessions
+        placement.invited = list(compress(survey.helpers, plan.invited[1:]))
+        hosts = (pool.speeds[row] for row in np.flatnonzero(pool.hosted).tolist() if row != HOME)
+        placement.slowest_host = max(hosts, key=lambda speed: speed.batch_s + speed.late_s, default=pool.speeds[HOME])
+        lacking = pool.cold[pool.host, pool.columns] * pool.admitted
+        chunk = pool.speeds[HOME].chunk_s * pool.speeds[HOME].tokens_s
+        self._helpers.hurried = lacking[lacking > pool.top_ups[HOME]].sum() > chunk
+
+    def _limit_admission(self, around: Surroundings, plan: Plan, now: float) -> None:
+        """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
+        placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
+        placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
+        self._sent.append(0)
+        if pool.leaving.any():  # its texts count on two verifiers, and its room will soon be back
+            self._restarting_until = now + LEAVE_WITHIN_S
+        # Newcomers may have had their seats since before this verifier inherited any turns.
+        turns = min(budget.most_sessions(now), around.most_sessions) - pool.running[HOME]
+        self._started = budget.started
+        self._most_started = budget.started + (0 if pool.urgent[HOME] > MOVE_S * pool.rates[HOME] else turns)
+        has_turn = self._has_turn(plan) or any(map(placement.quicker, placement.invited))
+        if (has_turn and plan.failover.admitting(0).fits) or self._open_at == inf:
+            self._open_at = now
+        text = int(pool.whole[pool.admitted].sum())
+        if not text or (plan.failover.heirs.any() and text <= self._room) or self.inheritable_at == inf:
+            self.inheritable_at = now
+        if not plan.move.heirs.any():
+            self._nearest = inf, inf
+        elif plan.move.prefill_s < self._nearest[0] - MOVE_S and now <= self._nearest[1] + COPY_S:
+            self._nearest = plan.move.prefill_s, now

@@ -1,0 +1,92 @@
+"""The one forecast of a rider's worst wait. Nothing is admitted, hosted, lent, moved or handed over unless it fits:
+
+the wait so far + noticing the loss + the running batch, with its prefill
+    + cold tokens / (MARGIN x the rate of prefill) + its own batch + the process's own delays + the save
+<= 2 s, or 5 s if a primary is lost
+"""
+
+from math import ceil, floor, inf
+from typing import NamedTuple
+
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
+from draftcell.protocol.lending import Speed
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
+
+MARGIN = 0.8  # of any estimate, that is counted on
+STEPS = 5  # at which a turn waits for the process: its draft, its batch, its verdict, its write and its ack
+ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
+MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
+LEAST_HOSTING_S = 0.45  # with less, a helper could keep up with neither the turns nor the copies
+
+
+class Loss(NamedTuple):
+    """What is supposed to happen. For a planned move, `noticing_s` is the move's own gap."""
+
+    noticing_s: float = 0.0  # until the next verifier has the turn
+    promised_s: float = PROMISED_WAIT_S
+
+
+PRIMARY_LOST = Loss(ABSENT_S, PROMISED_RESUME_S)  # to notice that, elect another, and share out its texts
+HELPER_LOST = Loss(LATE_S + HEARTBEAT_S)
+
+
+def wait_s(server: Speed, loss: Loss, waited_s: float = 0.0, prefill_s: float = 0.0) -> float:
+    """If the turn is given by that server, after so much prefill. A save takes a heartbeat at most."""
+    batches_s = server.batch_s + server.chunk_s + prefill_s / MARGIN + server.batch_s
+    return waited_s + loss.noticing_s + batches_s + STEPS * server.late_s + HEARTBEAT_S
+
+
+def slack_s(server: Speed, loss: Loss, waited_s: float = 0.0, prefill_s: float = 0.0) -> float:
+    """What that wait leaves of the promise. It is negative if the forecast does not fit."""
+    return loss.promised_s - wait_s(server, loss, waited_s, prefill_s)
+
+
+def failover_s(heir: Speed) -> float:
+    """The prefill that a failover has time for. The batch with the turn has a chunk of it too."""
+    return MARGIN * max(slack_s(heir, PRIMARY_LOST, heir.chunk_s), 0.0)
+
+
+def hosting_slack_s(host: Speed, heir: Speed) -> float:
+    """A helper's loss earns no time, and a turn may first have waited there for a running batch and its own."""
+    return slack_s(heir, HELPER_LOST, 2 * (host.batch_s + host.chunk_s + host.late_s))
+
+
+def may_host(host: Speed, heir: Speed) -> bool:
+    """If not, a helper checks a session alone only because the session's own verifier is lost, leaving or full."""
+    return hosting_slack_s(host, heir) >= LEAST_HOSTING_S
+
+
+def hosting(host: Speed, heir: Speed, round_s: float = 0.0) -> tuple[float, float]:
+    """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
+
+    The two share the slack. A full helper has no time for a quicker pace than its own round, so that takes from the
+    prefill. A batch's time of it is left, since copies always trail their texts.
+    """
+    left_s = max(hosting_slack_s(host, heir), LEAST_HOSTING_S)
+    after_s = max(MARGIN * left_s / 2, min(round_s, ROUND_S) - 2 * host.batch_s)
+    return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
+
+
+def turn_s(server: Speed, sessions: float, round_trip_s: float | None = None) -> float:
+    """What verifiers are compared by: a batch, after one turn for each session. A loan also travels, and gathers."""
+    loan_s = 0.0 if round_trip_s is None else round_trip_s + server.batch_s
+    return server.batch_s + server.late_s + sessions / server.turns_s + loan_s
+
+
+def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:
+    """In tokens a second, beside a turn for each session. To be `full`, a round takes whole batches less one slot."""
+    round_s = ceil(sessions / _checks(server)) * server.batch_s if full else sessions / server.turns_s
+    part = min(server.chunk_s / (server.chunk_s + server.batch_s), 1 - round_s / LONGEST_WAIT_S)
+    return server.tokens_s * max(part, 1 - TURNS_PART)
+
+
+def most_sessions(server: Speed, rate: float) -> float:
+    """With which it prefills at that rate though it is full, or as fast as it can. Endless if it always does."""
+    part = min(rate, prefill_rate(server, 0)) / server.tokens_s
+    batches = max(floor(round((1 - part) * LONGEST_WAIT_S / server.batch_s, 6)), 1)
+    return batches * _checks(server) if round(part + TURNS_PART, 6) > 1 else inf
+
+
+def _checks(server: Speed) -> int:
+    return max(round(server.turns_s * server.batch_s) - 1, 1)

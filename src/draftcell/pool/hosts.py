@@ -1,0 +1,137 @@
+"""The one rule for who checks a session: it stays where it is cached, and else goes where it would be cached soonest.
+
+So after a loss every helper prefills a part of the cold text, and goes on checking that part. After a handover or a
+rider's move, the verifier that checked a session goes on doing so. A copy that is nearly whole draws a session away
+from a verifier that is leaving, as soon as the forecast fits. A whole copy draws it to or from home, if its turns
+would come sooner there.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.control.estimates.crowd import Flags, Floats
+from draftcell.pool.forecast import HELPER_LOST, MOVE_S, ROUND_S, slack_s, turn_s, wait_s
+from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
+from draftcell.protocol.lending import Rank
+from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.replication.timing import LATE_S
+
+WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
+TURNS = 4  # that a session takes from its host's prefill during a recovery
+NEVER = 1e6
+
+
+class Move(NamedTuple):
+    column: int
+    row: int
+    cached: bool = True
+
+
+def checkable(pool: Snapshot) -> Flags:
+    """A verifier that has none of a text may lack its prefix too, so that never counts as little."""
+    cached: Flags = (pool.cold <= np.minimum(pool.top_ups[:, None], pool.whole - 1)) & ~pool.barred
+    return cached
+
+
+def quicker_away(pool: Snapshot, row: int, sessions: Floats, more: int = 0) -> bool:
+    """With so many more sessions at home, and as many fewer there."""
+    there_s = turn_s(pool.speeds[row], sessions[row] - more, pool.trips_s[row])
+    return there_s < turn_s(pool.speeds[HOME], sessions[HOME] + more)
+
+
+def level(pool: Snapshot, invited: Flags) -> list[Move]:
+    """Moving to a whole copy costs nothing, so it follows the same rule as a new session."""
+    moves, cached, sessions, may_host = list[Move](), checkable(pool) & pool.staying[HOME], pool.sessions.copy(), None
+    spare, turns = pool.with_checks, pool.most_at_home - pool.hosted[HOME]
+    for column in np.flatnonzero(cached[HOME] & (pool.host > HOME) & pool.staying[pool.host]).tolist():
+        may_host, row = pool.may_host() if may_host is None else may_host, pool.host[column]
+        fits = len(moves) < turns and pool.cold[HOME, column] <= spare
+        if fits and not (may_host[row] and quicker_away(pool, row, sessions, 1)):
+            moves.append(Move(column, HOME))
+            spare -= pool.cold[HOME, column]
+            sessions[[HOME, row]] += 1, -1
+    fresh = (pool.host == HOME) & pool.served & pool.admitted & (pool.waited_s <= LATE_S)
+    for row in np.flatnonzero(invited & (pool.urgent == 0) & (cached & fresh).any(axis=1)).tolist():
+        columns = np.flatnonzero(cached[row] & fresh)
+        for column in columns[(pool.whole + pool.to_come)[columns].cumsum() <= pool.room[row] - pool.kept].tolist():
+            if not quicker_away(pool, row, sessions):
+                break
+            moves.append(Move(column, row))
+            fresh[column] = False
+            sessions[[HOME, row]] += -1, 1
+    return moves
+
+
+def rehost(pool: Snapshot) -> list[Move]:
+    """For the sessions that have no host, or cannot stay with theirs."""
+    host, cold, cached, home = pool.host, pool.cold, checkable(pool), pool.speeds[HOME]
+    nearest, at = pool.least(cold, pool.staying), (host, pool.columns)
+    waiting = (host != NOWHERE) & ~pool.served & ~((host == HOME) & cached[HOME])  # those few tokens are best left
+    unordered = (host > HOME) & (pool.rank[at] > Rank.NEW)
+    loose = (host == NOWHERE) | pool.barred[at] | (shed := _shed(pool))
+    loose |= waiting & (unordered | (cached[pool.staying].any(axis=0) & pool.admitted))
+    drawn = pool.leaving[host] & ~loose & (nearest <= home.batch_s * home.tokens_s) & (nearest < pool.whole)
+    if not (loose | drawn | waiting).any():
+        return []
+    # Sessions that are due within the usual wait go ahead of another cell's resumes. Newcomers hold up nobody.
+    others = pool.urgent * ((pool.left_s[loose | drawn | waiting] > LONGEST_WAIT_S).mean() > 1 / 2)
+    ahead = waiting & ~loose & ~drawn & pool.admitted
+    queued = np.maximum(others, np.bincount(host[ahead], cold[at][ahead], len(cold))) + pool.prefixes
+    loose |= _overflow(pool, ahead, queued)
+
+    cached &= ~(pool.leaving[:, None] & drawn)
+    favour = np.where(cached, -NEVER * (2 - pool.leaving[:, None]), NEVER * pool.leaving[:, None])
+    favour[HOME, shed] = 2 * NEVER
+    favour[HOME, ~pool.admitted & pool.staying[HOME]] = -3 * NEVER  # nothing says that its copies would suffice
+    base_s = np.array([wait_s(speed, HELPER_LOST) for speed in pool.speeds])
+    home_s = base_s[HOME] - base_s[pool.staying].min(initial=NEVER) + cold[HOME, loose].sum() / pool.rates[HOME]
+    if home_s <= MOVE_S / 2 and pool.staying[HOME] and not pool.urgent[HOME]:  # not worth a loan
+        favour[HOME, loose] -= 1 + queued[HOME] / pool.rates[HOME] + WORK_WEIGHT * MOVE_S / 2
+    favour[:, pool.suspect] += pool.running[:, None]  # the riders that a crash would hold up
+    favour[pool.barred | ~((pool.lenders | (pool.rows == HOME))[:, None] | pool.barred[HOME])] = np.inf
+
+    moves, room, running, chosen = [], pool.room.copy(), pool.running.copy(), np.flatnonzero(loose | drawn)
+    # Newcomers last. Otherwise by deadline, then those that are warm somewhere, then the longest.
+    keys = -pool.whole, nearest > pool.whole // 2, pool.left_s, ~pool.admitted
+    for column in chosen[np.lexsort([key[chosen] for key in keys])].tolist():
+        whole, lacks = pool.whole[column], cold[:, column]
+        full = (room < whole) + pool.overload_s(running + (pool.sessions - pool.running) * ~pool.admitted[column])
+        done_s = base_s + (queued + WORK_WEIGHT * lacks) / pool.rates + NEVER / 2 * full
+        speed = pool.speeds[row := int((done_s + favour[:, column]).argmin())]
+        if not loose[column]:  # it can stay. With no queue to wait in, just after a turn is the best moment to go.
+            most_s = slack_s(speed, HELPER_LOST, prefill_s=(queued[row] + lacks[row]) / pool.rates[row])
+            if row == host[column] or pool.waited_s[column] > max(most_s, LATE_S if cached[row, column] else -NEVER):
+                continue
+        moves.append(Move(column, row, bool(cached[row, column])))
+        queued[row] += lacks[row] + TURNS * speed.tokens_s / speed.turns_s
+        room[row] -= whole
+        running[row] += 1
+    return moves
+
+
+def _shed(pool: Snapshot) -> Flags:
+    """Inherited sessions that the primary has cached but has no turns for, while they have the time to move."""
+    shed, others, here = np.zeros_like(pool.admitted), pool.staying & pool.lenders, (pool.host == HOME) & pool.admitted
+    turns = (np.floor(ROUND_S * pool.turns_s) - pool.running)[others].clip(0).sum()
+    if (count := int(min(np.count_nonzero(here) - pool.most_at_home, turns))) > 0:
+        columns = np.flatnonzero(here & pool.served & (pool.left_s > PROMISED_WAIT_S))
+        shed[columns[pool.least(pool.cold, others)[columns].argsort()[:count]]] = True
+    return shed
+
+
+def _overflow(pool: Snapshot, waiting: Flags, queued: Floats) -> Flags:
+    """Take the last texts out of each queue that outlasts the others, unless their prefill has begun.
+
+    The first division cannot foresee another cell's recovery on the same verifiers, or a rider who moves in.
+    """
+    taken, staying, rates = np.zeros_like(waiting), pool.staying, pool.rates
+    level_s = queued[staying].sum() / max(rates[staying].sum(), 1)
+    for row in np.flatnonzero(staying & (queued / rates > level_s + pool.speeds[HOME].chunk_s)).tolist():
+        columns = np.flatnonzero(waiting & (pool.host == row) & (pool.cold[row] >= pool.whole))
+        columns = columns[np.lexsort((-pool.whole[columns], pool.left_s[columns]))[::-1]]
+        columns = columns[pool.cold[row, columns].cumsum() <= queued[row] - level_s * rates[row]]
+        taken[columns] = True
+        queued[row] -= pool.cold[row, columns].sum()
+    return taken

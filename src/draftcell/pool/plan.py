@@ -1,0 +1,108 @@
+"""One review's decisions: who checks each session, what is copied, and how many more sessions there is room for."""
+
+from dataclasses import dataclass, replace
+from math import inf
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Flags, Floats
+from draftcell.pool import risks
+from draftcell.pool.copies import LEAVE_WITHIN_S, Copies
+from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, most_sessions
+from draftcell.pool.hosts import Move, level, rehost
+from draftcell.pool.risks import Risk
+from draftcell.pool.snapshot import HOME, Snapshot
+from draftcell.protocol.lending import Rank
+
+COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow unevenly and a copy cannot be divided
+
+
+@dataclass
+class Plan:
+    moves: list[Move]
+    orders: dict[tuple[int, int], Rank]  # of copies, by row and column
+    hurried: Flags  # the copies that go ahead of new prompts
+    surplus: Flags  # the copies to drop
+    may_host: Flags
+    invited: Flags  # new sessions may start there
+    slow: Flags  # a standby that should let the other take over
+    most_sessions: Floats  # for all cells, with which each heir would still prefill this one in time
+    most_peak: float  # of the primary's cache, with which the pool would still have room for the copies
+    outgrown: bool  # replies are outrunning their copies, so they have only due turns
+    failover: Risk
+    move: Risk  # with no heirs unless one is wanted
+
+
+def make_plan(before: Snapshot) -> Plan:
+    moves = rehost(before)
+    pool = _moved(before, moves)
+    slow, heirs = _heirs(pool)
+    failover, move = risks.primary_lost(pool, heirs), risks.planned_move(pool, heirs)
+    lost, second = risks.helpers_lost(pool), risks.heirs_lost(pool, heirs)
+    exposed = np.isin(pool.rows, [row for row, risk in lost.items() if not risk.fits])
+    may_host = pool.may_host()
+    invited = pool.lenders & pool.staying & (may_host | pool.leaving[HOME]) & (pool.overload_s(pool.sessions) == 0)
+    invited &= ~exposed & ~exposed[HOME]
+
+    copies, left_s = Copies(pool), [stock.leaving_s or 0.0 for stock in pool.stocks]
+    for row in np.flatnonzero(pool.leaving).tolist() if pool.staying.any() else ():
+        ready = move.heirs.any() and move.fits
+        copies.drain(row, late=row == HOME and left_s[HOME] < MARGIN**2 * LEAVE_WITHIN_S and not ready)
+    paced = pool.leaving[HOME] and pool.staying.any()
+    for risk in [*sorted(lost.values(), key=lambda risk: -risk.prefill_s), *[move] * (not paced), failover, *second]:
+        copies.cover(risk)
+        # A drain needs the same time and room, and goes first while it lasts. A return home can wait.
+        if risk.pressing and max(left_s) <= 0 and (risk is not move or pool.leaving[HOME]):
+            copies.hurry(risk, every=risk is failover or risk is move)
+    for row in np.flatnonzero(pool.idle & pool.standbys & ~pool.leaving).tolist():
+        copies.cover(Risk(pool, pool.whole > 0, pool.rows == row, inf, pool.speeds[row].batch_s), Rank.SPARE)
+    copies.fill_home(may_host)
+
+    # With no lender, a drain waits for the copies. If they do not catch up in time, it waits for replies to end.
+    draining = left_s[HOME] > 0 and not pool.staying.any() and move.prefill_s > MARGIN**2 * MOVE_S
+    outrun = failover.pressing and pool.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
+    outgrown, limits = bool(draining or (pool.survivable and outrun)), _limits(pool, failover)
+    moves += [each for each in level(pool, invited) if each.column not in {move.column for move in moves}]
+    surplus = copies.surplus(heirs, 1 + bool(second))
+    orders = copies.orders, copies.hurried, surplus
+    return Plan(moves, *orders, may_host, invited, slow, *limits, outgrown, failover, move)
+
+
+def _moved(pool: Snapshot, moves: list[Move]) -> Snapshot:
+    host, planned, rank = pool.host.copy(), pool.planned.copy(), pool.rank.copy()
+    for column, row, cached in moves:
+        if host[column] >= HOME and not pool.served[column]:
+            planned[host[column], column] = pool.whole[column]  # which is told to drop it
+        host[column], planned[row, column], rank[row, column] = row, 0, rank[row, column] if cached else Rank.NEW
+    return replace(pool, host=host, planned=planned, rank=rank) if moves else pool
+
+
+def _heirs(pool: Snapshot) -> tuple[Flags, Flags]:
+    """The standbys that are slow, and those that would inherit the text: all lenders, or else one standby.
+
+    A lack of room counts against a standby only beside another that could prefill in time. With lending, the choice
+    matters only if one of them has nearly everything. The one that is kept warm stays so until another is much quicker.
+    """
+    rows = pool.standbys & ~pool.leaving if (pool.standbys & ~pool.leaving).any() else pool.standbys
+    most_s, lenders = failover_s(pool.speeds[HOME]), pool.lenders & ~pool.leaving & pool.inheritable
+    seconds = np.array([risks.alone_s(pool, row) if rows[row] else inf for row in pool.rows.tolist()])
+    in_time = seconds <= max(most_s, seconds.min() + MOVE_S)
+    costs = np.where(in_time, seconds + most_s * (pool.room < pool.stocks[HOME].peak), inf)
+    slow = rows & (costs > costs.min() + MOVE_S) & (not pool.lenders.any() or costs.min() <= MOVE_S)
+    chosen = (rows & ~slow) & (pool.rows == ((rows & ~slow) * (1 + pool.claimed)).argmax())
+    return slow, lenders if lenders.any() else chosen
+
+
+def _limits(pool: Snapshot, failover: Risk) -> tuple[Floats, float]:
+    """An heir's new sessions slow its prefill, and copies are made as replies grow. So admission must leave the time
+    and the room: all but the cold tokens that a failover has time for need a copy on another verifier."""
+    most, most_s = np.full(len(pool.rows), inf), max(failover_s(pool.speeds[HOME]), MOVE_S)
+    if not (pool.survivable and failover.heirs.any()):
+        return most, inf
+    spent = (failover.prefill_s + sum(pool.others_s)) / most_s
+    for row in np.flatnonzero(failover.heirs).tolist():
+        most[row] = most_sessions(pool.speeds[row], spent * failover.rates[row]) - failover.each
+    rows, cold = pool.standbys | pool.lenders | (pool.rows == HOME), most_s * float(failover.rates.sum())
+    peaks = np.array([stock.peak for stock in pool.stocks])[rows]
+    spare = pool.room[rows].sum() - COPY_ROOM * np.maximum(peaks - cold, 0).sum()
+    return np.maximum(most, failover.kept), max(float(peaks[HOME] + spare / (1 + COPY_ROOM)), cold)

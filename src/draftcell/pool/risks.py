@@ -1,0 +1,150 @@
+"""The losses that a cell must be ready for. Each would leave some texts to be prefilled by some verifiers in time."""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, prefill_rate
+from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
+
+LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
+OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
+
+
+@dataclass(frozen=True)
+class Risk:
+    """One supposed loss. Only admitted sessions count, or a crowd that is waiting would keep itself out."""
+
+    pool: Snapshot
+    texts: Flags
+    heirs: Flags
+    most_s: float  # of prefill, that the forecast has time for
+    aim_s: float  # to which copies keep it
+    inherited: int = 0  # sessions whose turns the heirs would share, if the risk is to hold while they are there
+    newcomers: tuple[int, ...] = ()  # the cold tokens of each that has been admitted since the snapshot
+
+    @property
+    def fits(self) -> bool:
+        return self.prefill_s <= self.most_s
+
+    @property
+    def pressing(self) -> bool:
+        """Copies must be hurried before it stops fitting, since replies grow meanwhile."""
+        return self.prefill_s > MARGIN * self.most_s
+
+    def admitting(self, cold: int) -> "Risk":
+        return replace(self, inherited=self.inherited and self.inherited + 1, newcomers=(*self.newcomers, cold))
+
+    @property
+    def each(self) -> float:
+        """Of the inherited sessions, for an heir."""
+        return self.inherited / max(int(self.heirs.sum()), 1)
+
+    @property
+    def kept(self) -> Floats:
+        """The turns that are set aside for each heir's own riders."""
+        kept: Floats = self.pool.homes * np.ceil(OWN_PART * self.each)
+        return kept
+
+    @cached_property
+    def rates(self) -> Floats:
+        if not self.inherited:
+            return self.pool.rates * self.heirs
+        loads = zip(self.pool.speeds, (np.maximum(self.pool.running, self.kept) + self.each).tolist(), strict=True)
+        return np.where(self.heirs, [prefill_rate(speed, sessions, full=True) for speed, sessions in loads], 0.0)
+
+    @property
+    def lag_s(self) -> float:
+        """The part that no copying can lower."""
+        replies = np.count_nonzero(self.pool.admitted & (self.pool.host == HOME)) + len(self.newcomers)
+        return float(LAG_TOKENS * replies / max(self.rates.sum(), 1)) if self.inherited else 0.0
+
+    @cached_property
+    def weights(self) -> Floats:
+        """Of each text's tokens: more if only some of the heirs may have it, and nothing if none may."""
+        rates = self.rates @ ~self.pool.barred
+        return np.where(self.texts & (rates > 0), self.rates.sum() / rates.clip(1e-9), 0.0)
+
+    @cached_property
+    def prefill_s(self) -> float:
+        """The heirs share the work, but not one text, and a text's rest is quick only where its beginning is."""
+        pool, heirs = self.pool, self.heirs
+        if not heirs.any():  # a standby's verifier may start again, empty and like the primary's
+            tokens = pool.whole[pool.admitted].sum() + sum(self.newcomers)
+            return float(tokens / prefill_rate(pool.speeds[HOME], self.inherited, full=True)) * (self.inherited > 0)
+        columns = np.flatnonzero(self.weights * pool.admitted)
+        cold, whole, rates = pool.cold[heirs][:, columns], pool.whole[columns], self.rates[heirs]
+        least, best, start_s = cold.min(axis=0), cold.argmin(axis=0), pool.prefixes[heirs] / rates
+        tokens = least @ self.weights[columns] + sum(self.newcomers)
+        order = start_s.argsort()
+        together_s = ((tokens + (start_s * rates)[order].cumsum()) / rates[order].cumsum()).min()
+        longest_s = (start_s + max(least.max(initial=0), *self.newcomers, 0) / rates).min()
+        rests, wholes = (np.bincount(best, each * (least < whole), len(rates)) for each in (least, whole))
+        alone_s = np.minimum(rests / rates, wholes / rates.sum()).max()
+        return float(max(together_s, longest_s, alone_s, self.lag_s)) if len(columns) or self.newcomers else 0.0
+
+
+def supposing(pool: Snapshot, texts: Flags, heirs: Flags, most_s: float) -> Risk:
+    return Risk(pool, texts, heirs, most_s, MARGIN**2 * most_s)
+
+
+def alone_s(pool: Snapshot, row: int) -> float:
+    """How long one verifier would take to prefill the whole cell."""
+    return supposing(pool, pool.whole > 0, pool.rows == row, 0.0).prefill_s
+
+
+def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
+    """Copies also allow for an heir to be lost with it, whose rate and warm text then go, and whose cell needs half of
+    the time. The cells of one server share that time."""
+    most_s, others_s = failover_s(pool.speeds[HOME]), sum(pool.others_s)
+    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, 0.0, max(int(pool.running[HOME]), 1) * pool.inheritable)
+    rates, aim_s = risk.rates[heirs], most_s / 3
+    if len(rates) > 2:
+        held = ((pool.whole - pool.least(pool.cold, heirs)) * pool.admitted).astype(float)
+        warm = np.bincount(pool.cold[heirs].argmin(axis=0), held, len(rates))
+        aim_s = max(float((most_s / 2 * (rates.sum() - rates) - warm).min() / rates.sum()), MARGIN * aim_s)
+    return replace(risk, aim_s=min(aim_s, max(MARGIN * most_s - others_s, aim_s / (1 + len(pool.others_s)))))
+
+
+def planned_move(pool: Snapshot, heirs: Flags) -> Risk:
+    """Without lending the successor must come to have everything, since no helper goes on checking any of it."""
+    lend = bool(pool.lenders.any())
+    movers = pool.successor | (heirs & lend)
+    return Risk(pool, pool.whole > 0, movers & pool.successor.any(), MOVE_S, MARGIN**2 * MOVE_S * lend)
+
+
+def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
+    """By row. The texts of a helper that is leaving are on their way elsewhere, and count under HOME with a site's."""
+    risks, holder = {}, np.where(pool.leaving[pool.host], HOME, pool.host)
+    for row in _holding_much(pool, holder, pool.staying):
+        round_s = pool.running[row] / pool.turns_s[row]
+        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], round_s)
+        risks[row] = supposing(pool, holder == row, pool.staying & (pool.rows != row), most_s)
+    if pool.on_site:
+        risks[HOME] = supposing(pool, pool.host > HOME, pool.rows == HOME, failover_s(pool.speeds[HOME]))
+    return risks
+
+
+def heirs_lost(pool: Snapshot, heirs: Flags) -> list[Risk]:
+    """After a failover each heir checks what it had warm, and its part of the rest. Two losses are allowed for."""
+    if not (pool.whole_pool and np.count_nonzero(heirs & pool.lenders) > 2):
+        return []
+    planned, risks = np.where(heirs[:, None], pool.planned, pool.whole), []
+    holder = np.where(planned.min(axis=0) < pool.whole, planned.argmin(axis=0), NOWHERE)
+    rates = pool.rates * heirs
+    for row in np.flatnonzero(heirs).tolist():
+        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME])
+        part, rest = rates[row] / rates.sum(), rates.sum() - rates[row]
+        if pool.whole.sum() * part > most_s * rest:
+            aim_s = most_s - pool.whole[holder == NOWHERE].sum() * part / rest
+            risks.append(Risk(pool, holder == row, heirs & (pool.rows != row), most_s / MARGIN, aim_s))
+    return risks
+
+
+def _holding_much(pool: Snapshot, holder: Ints, heirs: Flags) -> list[int]:
+    """A wide pool has many helpers with so little that any heir could prefill it in a batch."""
+    held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(heirs))
+    rows: list[int] = np.flatnonzero(held > pool.speeds[HOME].chunk_s * pool.rates[heirs].max(initial=0)).tolist()
+    return rows
