@@ -60,7 +60,7 @@ def test_only_the_new_question_is_uploaded(take_turn, tmp_path):
     async def run(fleet):
         pool = Pool(lambda n: fleet.client(f"phone {n}", text=TEXT, network=SimpleNamespace(dial=dial)), 4, 4, 30)
         async with (
-            Gateway(pool, TEXT, "hash", 256, Access(None, ())).listening("127.0.0.1", 0) as port,
+            Gateway(pool, TEXT, "hash", 256, Access()).listening("127.0.0.1", 0) as port,
             openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key="unused", max_retries=0) as sdk,
         ):
             chats = [[{"role": "system", "content": SYSTEM}] for _ in range(4)]

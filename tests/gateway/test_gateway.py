@@ -36,7 +36,12 @@ async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, 
             return Watched(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s)
 
         gateway = Gateway(
-            Pool(client, phones, queue, patience_s), Words(), "hash", 256, Access(api_key, origins), **options
+            Pool(client, phones, queue, patience_s),
+            Words(),
+            "hash",
+            256,
+            Access([api_key] if api_key else [], origins),
+            **options,
         )
         async with (
             gateway.listening("127.0.0.1", 0) as port,
@@ -55,7 +60,10 @@ def asked(cell):
     """Each request with its whole text as the prompt, however it was cut into blocks."""
     asks = [message for message in cell.heard if isinstance(message, wire.Ask)]
     starts = ["".join(filter(None, getattr(ask, "passages", ()))) for ask in asks]
-    return [replace(ask.request, prompt=start + ask.request.prompt) for start, ask in zip(starts, asks, strict=True)]
+    return [
+        replace(ask.request, prompt=start + ask.request.prompt, circle=None)
+        for start, ask in zip(starts, asks, strict=True)
+    ]
 
 
 @in_loop

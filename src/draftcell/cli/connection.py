@@ -13,7 +13,7 @@ from cyclopts import Parameter, validators
 
 from draftcell.cli.fleet_option import LOCAL_FLEET
 from draftcell.cli.screen import printable
-from draftcell.cli.token_file import TokenFile
+from draftcell.cli.token_file import TokenFile, is_staff
 from draftcell.client import Client, ClientError, find_station, load_drafter, load_text, phone_tls
 from draftcell.client.credential import TokenSource
 from draftcell.client.phone import check_station
@@ -69,6 +69,7 @@ class Phones:
         self._tls = phone_tls(ca) if ca else None
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
+        self._staff_tokens: TokenFile | None = None
         self._published: Table | None = None
         if options.url is None:
             self._read_stations(fleet, stations)
@@ -105,19 +106,31 @@ class Phones:
             raise UserError(printable(f"the fleet's model is {first.model}: install it here, and name it with --model"))
         self.text, self._published = text, None if options.drafter else await first.ngrams()
 
-    def _credential(self, number: int) -> TokenSource:
-        return partial(self.tokens.current, number) if self.tokens else partial(self._issue, secrets.token_hex(4))
+    def hire(self, count: int, token_file: Path | None) -> int:
+        """How many staff phones there are. A cell takes any other token for a rider's, so none is let through."""
+        if token_file is not None:
+            tokens = self._staff_tokens = TokenFile(token_file, staff=True)
+            if count > len(tokens):
+                raise UserError(f"--staff-phones {count}: each needs a token, and {token_file} has {len(tokens)}")
+            return count or len(tokens)
+        if count and not is_staff(self._issuer.issue("phone", "staff", staff=True)):
+            raise UserError("--staff-phones needs a fleet file with a secret_file, or else give --staff-token-file")
+        return count
+
+    def _credential(self, number: int, staff: bool = False) -> TokenSource:
+        tokens = self._staff_tokens if staff else self.tokens
+        return partial(tokens.current, number) if tokens else partial(self._issue, secrets.token_hex(4), staff)
 
     @property
     def drafts_with_a_model(self) -> bool:
         return self.drafter not in (STAND_IN, "none") and not is_table(self.drafter)
 
-    def client(self, number: int = 0) -> Client:
+    def client(self, number: int = 0, staff: bool = False) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token."""
         try:
             return Client(
                 self.stations.servers[self.stations.cell],
-                self._credential(number),
+                self._credential(number, staff),
                 cell=self.stations.cell,
                 text=self.text,
                 drafter=self._new_drafter(number),
@@ -127,12 +140,12 @@ class Phones:
         except ValueError as error:
             raise UserError(str(error)) from None
 
-    def _issue(self, name: str) -> str:
+    def _issue(self, name: str, staff: bool) -> str:
         """The fleet file is read again, since the secret may have been rotated."""
         if self._fleet_file is not None:
             with contextlib.suppress(UserError):  # it is being replaced, and the secret in hand may still be good
                 self._issuer = Credentials(load_fleet(self._fleet_file).secret_file)
-        return self._issuer.issue("phone", name)
+        return self._issuer.issue("phone", name, staff=staff)
 
     def _new_drafter(self, number: int) -> Drafter | RankedDrafter | None:
         if self._published is not None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -26,12 +27,18 @@ PHONES = 256
 PHONES_WITH_REAL_DRAFTER = 2
 
 
+def _whole(kind: object, value: str) -> list[str]:
+    return [value]
+
+
 def gateway(
     *,
     connection: Connection | None = None,
     host: str = "127.0.0.1",
     port: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=65_535))] = 8000,
-    api_key: Annotated[str | None, Parameter(env_var="DRAFTCELL_API_KEY")] = None,
+    api_key: Annotated[
+        list[str] | None, Parameter(env_var="DRAFTCELL_API_KEY", env_var_split=_whole, negative=())
+    ] = None,
     # Gains: a web page can call it; nothing was measured. Off since any page in the user's browser can reach loopback.
     # Name your own app's origin when it is a page. See journal/credentials.md.
     allow_origin: Annotated[list[str] | None, Parameter(negative=())] = None,
@@ -43,6 +50,10 @@ def gateway(
     plaintext: Annotated[bool, Parameter(negative=())] = False,
     station: Annotated[list[str] | None, Parameter(negative=())] = None,
     phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_ADMITTED))] = None,
+    # Gains: service_tier "priority" goes ahead of riders. Off since any caller may ask for it. Turn it on for a gateway
+    # that only staff can call. See journal/staff.md.
+    staff_phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=MAX_ADMITTED))] = 0,
+    staff_token_file: Path | None = None,
     queue: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 256,
     max_tokens: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = None,
     drain_s: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=86_400))] = 60.0,
@@ -58,7 +69,7 @@ def gateway(
     port
         The port to listen on; 0 takes a free one.
     api_key
-        The key that callers must present.
+        A key that callers must present; may be repeated. Callers with different keys share no cached text.
     allow_origin
         Let web pages of this origin call it, such as https://app.example; may be repeated.
     model_alias
@@ -74,6 +85,10 @@ def gateway(
         first. Otherwise CELL=URL,URL. A fleet file gives them all.
     phones
         How many requests run at once. Default: one for each token, else 256, or 2 with a real drafter.
+    staff_phones
+        How many requests with `service_tier` "priority" run at once. It needs the fleet's secret.
+    staff_token_file
+        In place of that, a file of staff tokens, one for each such request.
     queue
         How many more may wait for a phone.
     max_tokens
@@ -83,7 +98,9 @@ def gateway(
     """
     options = connection or Connection()
     source = Phones(options, station or [])
-    access = Access(api_key or None, list(map(_origin, allow_origin or [])))
+    api_key = list(filter(None, api_key or []))
+    staff_phones = source.hire(staff_phones, staff_token_file)
+    access = Access(api_key, list(map(_origin, allow_origin or [])))
     tls = server_context(TlsSettings(cert=str(cert), key=str(key) if key else None)) if cert else None
     if not is_loopback(host):
         if not api_key:
@@ -110,6 +127,9 @@ def gateway(
             stations=source.stations,
             context_tokens=source.context_tokens,
             aliases=model_alias or (),
+            staff=Pool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
+            if staff_phones
+            else None,
         )
         async with app.listening(host, port, tls) as bound:
             url = f"http{'s' if tls else ''}://{host}:{bound}/v1"

@@ -13,7 +13,8 @@ from draftcell.textfile import read_text
 class TokenFile:
     """Holds the newest token for each name that the file had at the start. Sessions belong to names, not to lines."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, staff: bool = False) -> None:
+        self._staff = staff
         self._path = path
         self._text = ""
         self._tokens: dict[str, str] = {}
@@ -34,14 +35,20 @@ class TokenFile:
         text = read_text(self._path)
         try:
             if text != self._text:
-                self._tokens |= {_name(token): check_credential(token) for token in text.split()}
+                if self._staff and not all(map(is_staff, text.split())):
+                    raise ValueError("one is not for staff; `draftcell token staff` makes those")
+                self._tokens |= {str(_claims(token).get("sub")): check_credential(token) for token in text.split()}
                 self._text = text
         except ValueError as error:
             raise UserError(f"{self._path}: cannot read the tokens: {error}") from error
 
 
-def _name(token: str) -> str:
+def is_staff(token: str) -> bool:
+    return _claims(token).get("staff") is True
+
+
+def _claims(token: str) -> dict[str, object]:
     try:
-        return str(jwt.decode(token, options={"verify_signature": False}).get("sub"))
+        return jwt.decode(token, options={"verify_signature": False})
     except jwt.InvalidTokenError:
-        return token  # in a fleet with no secret, a credential is a name
+        return {"sub": token}  # in a fleet with no secret, a credential is a name

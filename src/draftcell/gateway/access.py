@@ -1,8 +1,9 @@
 """Who may call the gateway."""
 
 import hmac
+import secrets
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 from aiohttp import hdrs, web
@@ -13,10 +14,16 @@ from draftcell.net.origins import LOCAL_HOST, listed
 
 @dataclass(frozen=True)
 class Access:
-    """Callers must present the key, if there is one. A web page must also be of a listed origin."""
+    """Callers must present a key, if there are any. A web page must also be of a listed origin."""
 
-    api_key: str | None = None
+    api_keys: Collection[str] = ()
     origins: Collection[str] = ()
+    _secret: bytes = field(default_factory=secrets.token_bytes, repr=False)
+
+    def circle(self, http: web.Request, salt: str) -> bytes:
+        """The secret by which callers share cached text: those of this process with the same key and salt."""
+        caller = repr((http.headers.get(hdrs.AUTHORIZATION, ""), salt))
+        return hmac.digest(self._secret, caller.encode(), "sha256")[:16]
 
     def check(self, http: web.Request) -> None:
         origin = http.headers.get(hdrs.ORIGIN)
@@ -25,9 +32,9 @@ class Access:
             raise ApiError(HTTPStatus.FORBIDDEN, "forbidden", message)
         if http.path == "/health" or is_preflight(http):  # probes and preflights carry no key
             return
-        if self.api_key is not None:
+        if self.api_keys:
             given = http.headers.get(hdrs.AUTHORIZATION, "").encode(errors="replace")
-            if not hmac.compare_digest(given, f"Bearer {self.api_key}".encode()):
+            if not any(hmac.compare_digest(given, f"Bearer {key}".encode()) for key in self.api_keys):
                 raise ApiError(HTTPStatus.UNAUTHORIZED, "invalid_api_key", "the API key is missing or wrong")
         elif http.method in (hdrs.METH_GET, hdrs.METH_HEAD) and not LOCAL_HOST.fullmatch(http.host):
             # A page that has pointed its own name at loopback sends no Origin when it reads.

@@ -19,7 +19,7 @@ from draftcell.client import Client, ClientError, RequestError, UnavailableError
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Source
-from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, CompletionBody, Move
+from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, CompletionBody, Move, Shared
 from draftcell.gateway.completions import Completion
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.events import stream
@@ -32,13 +32,14 @@ from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Circle, Request
 from draftcell.protocol.requests import TOO_LONG, objection
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
 COMPLETION_TOKENS = 256
 RESPONSE_TOKENS = 1024  # the Agents SDK sets no limit, and raises if a response reaches one
+NO_STAFF = "service_tier cannot be priority, since this gateway has neither --staff-phones nor --staff-token-file"
 
 Kind = type[ChatBody | CompletionBody | ResponseBody]
 ROUTES: dict[str, Kind] = {
@@ -71,8 +72,11 @@ class Gateway:
         stations: Stations | None = None,
         context_tokens: int | None = None,
         aliases: Collection[str] = (),
+        staff: Pool | None = None,
     ) -> None:
+        """The phones of `staff` take the requests for the priority tier."""
         self._pool = pool
+        self._tiers = {"default": pool} | ({"priority": staff} if staff else {})
         self._text = text
         self._model = {"id": model, "object": "model", "created": int(time.time()), "owned_by": "draftcell"}
         self._name = model
@@ -96,6 +100,7 @@ class Gateway:
         for route, kind in ROUTES.items():
             app.router.add_post(route, partial(self._complete, kind))
         app.router.add_get("/metrics", self._metrics.page)
+        app.router.add_get("/v1/shared", self._list_shared)
         app.router.add_get("/v1/models", self._models)
         app.router.add_get("/v1/models/{name:.+}", self._one_model)
         app.router.add_get("/health", self._health)
@@ -105,13 +110,14 @@ class Gateway:
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
-        forgetting = asyncio.create_task(self._memory.keep_forgetting(self._pool.holding_text))
+        forgetting = asyncio.create_task(self._memory.keep_forgetting(self._holding_text))
         try:
             async with listen(cast("web.Server", runner.server), host, port, tls) as bound:
                 yield bound
         finally:
             forgetting.cancel()
-            self._pool.close()
+            for pool in self._tiers.values():
+                pool.close()
             await runner.cleanup()
 
     async def drain(self) -> None:
@@ -138,6 +144,12 @@ class Gateway:
             raise UnavailableError("no primary of the cell takes this gateway's phones")
         return web.Response(text="ok\n")
 
+    def _holding_text(self) -> list[Client]:
+        return [client for pool in self._tiers.values() for client in pool.holding_text()]
+
+    async def _list_shared(self, http: web.Request) -> web.Response:
+        return web.json_response(msgspec.to_builtins(await self._pool.run("", _shared)))
+
     async def _models(self, http: web.Request) -> web.Response:
         return web.json_response({"object": "list", "data": [self._model]})
 
@@ -163,19 +175,25 @@ class Gateway:
             raise bad_field("cell", f"cell {asked} is not in the gateway's fleet file, nor named by --station")
         if cell != stations.cell:
             stations.cell = cell
-            self._pool.move(stations.servers[cell], cell)
+            for pool in self._tiers.values():
+                pool.move(stations.servers[cell], cell)
         return await self._station(stations, http)
 
     async def _complete(self, kind: Kind, http: web.Request) -> web.StreamResponse:
-        answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, http.path)
+        loop = asyncio.get_running_loop()
+        answered, call = loop.create_future(), Call(self._metrics, http.path)
         self._under_way.add(answered)
         try:
             self._check_open()
             data = await http.read()
             reader = self._readers[len(data) > SHORT_BODY_BYTES]
-            asked = await asyncio.get_running_loop().run_in_executor(reader, self._read, kind, data)
+            read = partial(self._read, http, kind, data)
+            asked = await loop.run_in_executor(reader, read, None)
+            while isinstance(asked, Pool):
+                asked = await loop.run_in_executor(reader, read, await asked.run("", _shared))
             await asked.conversation.confirm()
-            return await self._pool.run(asked.request.text, partial(self._ask, http, asked, call))
+            pool, request = self._tiers[asked.body.tier], asked.request
+            return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
         except (ApiError, ClientError, web.HTTPClientError) as cause:
             error = _api_error(http, cause)
             call.outcome = error.code
@@ -188,18 +206,25 @@ class Gateway:
             self._under_way.remove(answered)
             answered.set_result(None)
 
-    def _read(self, kind: Kind, data: bytes) -> Asked:
-        """It can take seconds, so it must not run on the loop."""
+    def _read(self, http: web.Request, kind: Kind, data: bytes, shared: Shared | None) -> Asked | Pool:
+        """It can take seconds, so it must not run on the loop. It gives a pool if it needs that one's shared texts."""
         shape: Callable[[Source], Answer] = Completion
         usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory)
         try:
             body = kind.parse(data)
             self._check_model(body.model)
+            if body.tier not in self._tiers:
+                raise bad_field("service_tier", NO_STAFF)
+            if shared is None and (body.prefix or body.notice):
+                return self._tiers[body.tier]
             if isinstance(body, ResponseBody):
                 history = body.history(conversation)
                 shape, usual = partial(Response, body, history, conversation), RESPONSE_TOKENS
                 body, names = body.chat(history), CHAT_NAMES
+            body.begin_with(shared or Shared())
             request = body.request(self._text, self._max_tokens or usual)
+            circle = Circle(self._access.circle(http, body.cache_salt), body.common_chars(self._text, request))
+            request = replace(request, circle=circle)
             if reason := objection(request):
                 raise from_objection(reason, body.grammar_field())
             prompt_tokens = self._text.count(request.text)
@@ -214,8 +239,10 @@ class Gateway:
 
     async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
         body, request, prompt_tokens, shape, names, conversation = asked
+        if body.notice:
+            await client.notice(text=True)  # so that this phone need not upload it
         if not request.prefix:
-            prefix, prompt = client.split(request.prompt)
+            prefix, prompt = client.split(request.prompt, request.secret)
             request = replace(request, prefix=prefix, prompt=prompt)
 
         def failure(cause: ClientError) -> bytes:
@@ -241,6 +268,10 @@ class Gateway:
                 return await stream(http, events(), failure)
             response, call.outcome = web.json_response(await answer.whole()), OK
             return response
+
+
+async def _shared(client: Client) -> Shared:
+    return Shared(await client.prefixes(), await client.notice(text=True))
 
 
 def _api_error(http: web.Request, error: ApiError | ClientError | web.HTTPClientError) -> ApiError:

@@ -2,15 +2,26 @@
 
 import re
 import secrets
+from itertools import takewhile
 from typing import Annotated, Any, Literal, Self
 
 import msgspec
-from msgspec import Meta, field
+from msgspec import Meta, Struct, field
+from msgspec.structs import astuple
 
 from draftcell.gateway.errors import bad_field
 from draftcell.gateway.fields import acted_on
-from draftcell.gateway.messages import FunctionTool, Message, ResponseFormat, Strict, conversation, without_blanks
-from draftcell.models.chats import chat_blocks
+from draftcell.gateway.messages import (
+    Function,
+    FunctionTool,
+    Message,
+    ResponseFormat,
+    Strict,
+    conversation,
+    without_blanks,
+)
+from draftcell.models.chats import chat_blocks, opening_chars
+from draftcell.models.notices import GAP, Notice
 from draftcell.models.text import Text, Tool
 from draftcell.models.tools import WORDS_GRAMMAR, CallReader, SchemaError, json_grammar, tool_grammar
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
@@ -28,6 +39,13 @@ def _decode(data: bytes) -> dict[str, Any]:
     An error would end the conversation for good, since the app sends the same history with every turn.
     """
     return msgspec.json.decode(SURROGATES.sub(lambda found: found[1] or rb"\ufffd", data), type=dict[str, Any])
+
+
+class Shared(Struct):
+    """The operator's texts, as `GET /v1/shared` lists them."""
+
+    prefixes: dict[str, str] = {}
+    notice: Notice = Notice()
 
 
 class Move(Strict):
@@ -63,6 +81,14 @@ class Common(Strict, kw_only=True):
     stream: bool = False
     stream_options: StreamOptions = field(default_factory=StreamOptions)
     prompt_cache_options: CacheOptions | None = None
+    cache_salt: str = ""
+    service_tier: Literal["auto", "default", "priority"] = "auto"
+    prefix: str = ""  # the name of one of the operator's, to begin with
+    notice: bool = False  # then the station's
+
+    @property
+    def tier(self) -> str:
+        return "priority" if self.service_tier == "priority" else "default"
 
     @classmethod
     def parse(cls, data: bytes) -> Self:
@@ -90,6 +116,16 @@ class Body(Common, kw_only=True):
 
     def call_reader(self) -> CallReader | None:
         return None
+
+    def common_chars(self, text: Text, request: Request) -> int:
+        """At the start of the request, that other callers may share."""
+        return 0
+
+    def _opening(self, shared: Shared) -> str:
+        if self.prefix and self.prefix not in shared.prefixes:
+            raise bad_field("prefix", "prefix must be one of the names that GET /v1/shared lists")
+        named = shared.prefixes[self.prefix] if self.prefix else ""
+        return shared.notice.after(named) if self.notice else named
 
     def structured(self) -> bool:
         """Whether the reply may be JSON or a call. A cell would cut those at a stop string, so it is sent none."""
@@ -134,6 +170,24 @@ class ChatBody(Body, kw_only=True):
     tool_choice: Literal["none", "auto", "required"] | FunctionTool = "auto"
     parallel_tool_calls: bool = True
 
+    def begin_with(self, shared: Shared) -> None:
+        """The operator's texts go first, where riders share them. A notice brings its tools, if this has none."""
+        if opening := self._opening(shared):
+            own = self.messages.pop(0).plain().content if self.messages[0].plain().role == "system" else ""
+            self.messages.insert(0, Message("system", GAP.join(filter(None, (opening, own)))))
+        if self.notice and not self.tools:
+            self.tools = tuple(FunctionTool("function", Function(*astuple(tool))) for tool in shared.notice.tools)
+
+    def common_chars(self, text: Text, request: Request) -> int:
+        """Its system messages and tools."""
+        leading = list(takewhile(lambda turn: turn.role == "system", (message.plain() for message in self.messages)))
+        if len(leading) < 2 or not request.prefix:
+            return len("".join(request.prefix[:1]))
+        return opening_chars(text, leading, self._offered(), request.text)
+
+    def _offered(self) -> list[Tool]:
+        return [] if self.tool_choice == "none" else [tool.plain() for tool in self.tools]
+
     def request(self, text: Text, max_tokens: int) -> Request:
         if self.max_completion_tokens is not None:
             self.max_tokens = self.max_completion_tokens
@@ -141,10 +195,9 @@ class ChatBody(Body, kw_only=True):
             raise bad_field("tools", "tools must each have a name of their own")
         if self.tool_choice not in ("none", "auto") and not self._callable():
             raise bad_field("tool_choice", "tool_choice asks for a call, but of no function that is in tools")
-        offered = [] if self.tool_choice == "none" else [tool.plain() for tool in self.tools]
         can_hold = getattr(text, "takes_grammars", False) and not (self.min_tokens or self.ignore_eos)
         words = WORDS_GRAMMAR if can_hold and self._shows_calls() else ""
-        return self._request(*chat_blocks(text, conversation(self.messages), offered), max_tokens, words)
+        return self._request(*chat_blocks(text, conversation(self.messages), self._offered()), max_tokens, words)
 
     def grammar_field(self) -> str:
         return "tools" if self._callable() else super().grammar_field()
@@ -178,6 +231,9 @@ class ChatBody(Body, kw_only=True):
 
 class CompletionBody(Body, kw_only=True):
     prompt: str | Annotated[list[str], Meta(min_length=1, max_length=1)]
+
+    def begin_with(self, shared: Shared) -> None:
+        self.prompt = self._opening(shared) + "".join(self.prompt)
 
     def request(self, text: Text, max_tokens: int) -> Request:
         return self._request((), self.prompt if isinstance(self.prompt, str) else self.prompt[0], max_tokens)

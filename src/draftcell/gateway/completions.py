@@ -18,6 +18,7 @@ class Completion(Answer):
             "object": "chat.completion.chunk" if chat else "text_completion",
             "created": self._created,
             "model": source.model,
+            "service_tier": source.body.tier,
         }
 
     async def whole(self) -> Json:
@@ -64,7 +65,8 @@ class Completion(Answer):
 
     def _usage(self) -> Json:
         prompt, completion = self._source.prompt_tokens, len(self._reply.tokens)
-        return {"prompt_tokens": prompt, "completion_tokens": completion, "total_tokens": prompt + completion}
+        usage = {"prompt_tokens": prompt, "completion_tokens": completion, "total_tokens": prompt + completion}
+        return {**usage, "prompt_tokens_details": {"cached_tokens": min(self._reply.cached_tokens, prompt)}}
 
 
 def _choice(content: Json, finish_reason: str | None) -> Json:

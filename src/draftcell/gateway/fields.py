@@ -14,7 +14,6 @@ ANY_MODEL = {"", "any", "default", "draftcell", "hash"}
 # The defaults of OpenAI's and vLLM's other fields, which some libraries always send.
 DEFAULTS: dict[str, tuple[object, ...]] = {
     "n": (1,),
-    "service_tier": ("auto", "default"),  # a cell has one tier
     "verbosity": ("medium",),
     "reasoning_effort": ("none",),
     "reasoning": ({}, {"effort": "none"}),

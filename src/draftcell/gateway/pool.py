@@ -65,7 +65,7 @@ class Pool:
             async with awake_timeout(PROBE_S):
                 await self.run("", Client.prefixes)
 
-    async def run(self, text: str, ask: Callable[[Client], Awaitable[T]]) -> T:
+    async def run(self, text: str, ask: Callable[[Client], Awaitable[T]], secret: bytes = b"") -> T:
         """On one phone after another, while the trouble is that phone's own.
 
         From its first denial, which a silent server delays, a request has `wait_s` to find a good phone. The try
@@ -77,7 +77,7 @@ class Pool:
             while True:
                 left_s = None if patience is None else patience.left_s
                 try:
-                    async with self.lease(text, left_s) as client:
+                    async with self.lease(text, left_s, secret) as client:
                         until = min(until, time.monotonic() + SEAT_WITHIN_S)
                         return await ask(client)
                 except RefusedError as error:
@@ -92,7 +92,7 @@ class Pool:
                         stack.callback(patience.cancel)
 
     @asynccontextmanager
-    async def lease(self, text: str, left_s: float | None = None) -> AsyncIterator[Client]:
+    async def lease(self, text: str, left_s: float | None = None, secret: bytes = b"") -> AsyncIterator[Client]:
         """A phone can quote only its own sessions, so the idle one that has sent most of the text is taken.
 
         A request that was denied gives what is left of its patience. It has queued once, so it skips the line.
@@ -109,7 +109,7 @@ class Pool:
         finally:
             self._waiting -= 1
         try:
-            client = self._take(text)
+            client = self._take(text, secret)
         except BaseException:
             self._free.release()
             raise
@@ -149,12 +149,13 @@ class Pool:
         for client in self._clients:
             client.close()
 
-    def _take(self, text: str) -> Client:
+    def _take(self, text: str, secret: bytes) -> Client:
         good = [client for client in self._solvent() if client not in self._denied]
         if not good and len(self._clients) < self._size:
             return self._add()
         # Of denied phones, the one that was tried longest ago: its token is the likeliest to have been renewed.
-        client = max(reversed(good or self._solvent()[:1] or self._idle), key=lambda idle: idle.known_chars(text))
+        choices = reversed(good or self._solvent()[:1] or self._idle)
+        client = max(choices, key=lambda idle: idle.known_chars(text, secret))
         self._idle.remove(client)
         return client
 

@@ -31,8 +31,7 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
     if messages and messages[0].role == "system":
         cuts.update(_cut(start, whole) for start in system_blocks(text, messages[0].content, tools))
     if not any(cuts):
-        openings = (rendered(text, [ChatMessage("user", word)], tools) for word in "ab")
-        cuts.add(min(common_length(opening, whole) for opening in openings) or min(len(whole), 1))
+        cuts.add(opening_chars(text, [], tools, whole) or min(len(whole), 1))
     so_far = sha256(msgspec.json.encode((text.tokenizer, tools)))
     turns = 0  # a template may give many turns one cut, and each costs a rendering
     for place, message in enumerate(messages):
@@ -44,6 +43,11 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
             cuts.add(min(cut, len(whole)))
     blocks = [whole[first:end] for first, end in pairwise([0, *sorted(cuts - {0, len(whole)}), len(whole)])]
     return tuple(blocks[:-1]), blocks[-1]
+
+
+def opening_chars(text: Text, leading: Sequence[ChatMessage], tools: Sequence[Tool], whole: str) -> int:
+    """How much of a chat's text is the same whatever its rider says after those messages."""
+    return min(common_length(rendered(text, [*leading, ChatMessage("user", word)], tools), whole) for word in "ab")
 
 
 def system_blocks(text: Text, system: str, tools: Sequence[Tool] = ()) -> tuple[str, ...]:

@@ -37,7 +37,7 @@ class Response(Answer):
             "object": "response",
             "created_at": self._created,
             "model": source.model,
-            "service_tier": "default",
+            "service_tier": body.tier,
             "status": "in_progress",
             "error": None,
             "incomplete_details": None,
@@ -112,7 +112,7 @@ class Response(Answer):
         self._head |= {"status": status, "incomplete_details": {"reason": "max_output_tokens"} if cut else None}
         self._head["usage"] = {
             "input_tokens": prompt,
-            "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},  # a cell does not tell
+            "input_tokens_details": {"cached_tokens": min(self._reply.cached_tokens, prompt), "cache_write_tokens": 0},
             "output_tokens": reply,
             "output_tokens_details": {"reasoning_tokens": 0},
             "total_tokens": prompt + reply,

@@ -3,7 +3,8 @@
 Every seed runs a small fleet, which most often meets a storm of faults. Most seeds then run a second fleet, whose
 faults come one at a time so that every wait can be judged. Some second fleets have hundreds of phones. A third
 fleet, in a quarter of the seeds, has verifiers with a cache. In a fifth of the seeds, a last fleet is under pressure.
-In a quarter, a fleet whose engines are not deterministic meets a storm. Every seed has a history of `restores`.
+In a quarter, a fleet whose engines are not deterministic meets a storm. Some have a fleet with `notices` and staff.
+Every seed has a history of `restores`.
 Three seeds in ten have a hub, whose workers also die and hang one by one.
 In a fifth, a fleet changes its model.
 """
@@ -65,6 +66,7 @@ class Run(Struct, frozen=True):
     wide: bool = False  # it has many servers, which lend
     policies: tuple[PolicyName, ...] = POLICIES
     wavering: bool = False  # its engines sometimes differ
+    noticed: bool = False  # its cells have notices that keep changing, and some phones are staff's
     hub: bool = False  # one server has several cells, and all have workers
     switching: bool = False  # its model changes
 
@@ -100,8 +102,16 @@ HUB_RUNS = {
     Run(orderly=False, cached=True, hub=True): 0.08,
     None: 0.70,
 }
+NOTICED_RUNS = {
+    Run(orderly=True, noticed=True, policies=PROMISING): 0.03,
+    Run(orderly=True, cached=True, noticed=True, policies=PROMISING): 0.05,
+    Run(orderly=True, cached=True, noticed=True, hub=True, policies=PROMISING): 0.02,
+    Run(orderly=False, cached=True, noticed=True): 0.04,
+    Run(orderly=False, noticed=True, switching=True): 0.01,
+    None: 0.85,
+}
 LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
-LATER_RUNS["models"] = SWITCHING_RUNS
+LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS}
 
 FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
@@ -195,6 +205,8 @@ class Storm:
             scenario = _cached(rng, scenario)
         if not run.crowded:
             scenario = _awkward(rng, scenario)
+        if run.noticed:
+            scenario = _noticed(rng, scenario)
         if run.wide:
             scenario = replace(scenario, servers=rng.choice((8, 12, 20)), lend=True)
         if run.switching:
@@ -348,6 +360,14 @@ def _cached(rng: random.Random, scenario: Scenario) -> Scenario:
         for group in scenario.phones
     ]
     return replace(scenario, verifier=verifier, phones=tuple(groups), prefix_bytes={"long": 3000, "short": 200})
+
+
+def _noticed(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Some notices outlast the retention. A verifier would prefill one twice for two prefixes, so there is one."""
+    groups = [replace(group, prefix=scenario.phones[0].prefix) for group in scenario.phones]
+    staff = replace(groups[0], count=rng.randint(1, 2), staff=True)
+    notices = {"notice_bytes": rng.choice((300, 1200)), "notice_every_s": rng.choice((2.0, 7.0, 25.0))}
+    return replace(scenario, phones=(*groups, staff), **notices)
 
 
 def _awkward(rng: random.Random, scenario: Scenario) -> Scenario:

@@ -22,7 +22,7 @@ from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
-from draftcell.protocol.peer import Piece, Rank
+from draftcell.protocol.peer import OPERATOR, Piece, Rank
 from draftcell.protocol.phone import Ack, Admit, Hello
 from draftcell.replication.log_format import Standing
 from draftcell.sessions.session import TOKEN_TYPE
@@ -197,6 +197,8 @@ def texts_in(contents: CellContents) -> Texts:
     texts: Texts = {}
     ranks: dict[bytes, Rank] = {}
     for piece in (*contents.archived.values(), *logged(contents.entries, Piece)):
+        if piece.head is not None and piece.head.phone == OPERATOR:
+            continue
         text = texts.get(piece.session) if piece.head is None else texts.setdefault(piece.session, [])
         if text is not None and piece.start <= len(text):
             tokens = array(TOKEN_TYPE, piece.tokens).tolist()
