@@ -7,7 +7,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | open | the ninth check of the promises |
+| [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | open | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | open | small random hubs in the simulator |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |

@@ -179,6 +179,7 @@ class ServerSettings(Table, frozen=True, kw_only=True):
     admin_port: Port = 7402  # HTTP
     url: PhoneUrl | None = None  # where phones reach it, if not at its host and port
     verifier: OwnVerifier = OwnVerifier()
+    disk_only: bool = False  # it has no model, takes no phones, and holds only the cells whose `site_disk` it is
 
     def __post_init__(self) -> None:
         if ":" in self.host:
@@ -203,10 +204,18 @@ class CellSettings(Table, frozen=True, kw_only=True):
     # Gains: shares bind even a hostile phone's packets; the effect on goodput was not measured. Off since it needs a
     # shaper on the radio's path. Set it if you have one. See journal/binding-shares.md.
     shaper: Address | None = None  # host:port of the shaper's control port
+    # Gains: the cell serves on while its station is cut off. Off since a station that loses both machines then stays
+    # dark until an operator acts. Set it where the backhaul fails more often than the power. See journal/site-disk.md.
+    site_disk: Name | None = None  # a server beside the home, with `disk_only`
 
     @property
     def station_name(self) -> str:
         return self.station or self.home
+
+    @property
+    def site(self) -> tuple[str, ...]:
+        """Its home and its site disk, if it has one."""
+        return (self.home, self.site_disk) if self.site_disk else ()
 
 
 class OwnSettings(Table, frozen=True, kw_only=True):
@@ -260,9 +269,16 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
             raise ValueError("control.as_published: it drops the deadlines, so it is only for the bench's stand-in")
         if len({cell.id for cell in self.cells}) < len(self.cells):
             raise ValueError("cells: each needs an id of its own")
+        ring, homes = self.ring, {cell.site_disk: cell.home for cell in self.cells}
         for cell in self.cells:
-            if cell.home not in names:
-                raise ValueError(f"cells: the home of cell {cell.id} must be one of {', '.join(names)}")
+            if cell.home not in ring:
+                raise ValueError(f"cells: the home of cell {cell.id} must be one of {', '.join(ring)}")
+            if cell.site_disk and (cell.site_disk in ring or cell.site_disk not in names):
+                raise ValueError(f"cells: the site_disk of cell {cell.id} must be a server with disk_only = true")
+            if cell.site_disk and homes[cell.site_disk] != cell.home:
+                raise ValueError(f"cells: {cell.site_disk} can be the site_disk of only one home's cells")
+            if len(ring) < 2 <= len(names) and not cell.site_disk:
+                raise ValueError(f"cells: cell {cell.id} needs a second server, or a site_disk")
         # A browser drops a leading byte-order mark, and would then name the prefix for a text that lacks it.
         self.prefixes.update({name: text.lstrip("\ufeff") for name, text in self.prefixes.items()})
         for name, text in self.prefixes.items():
@@ -270,6 +286,11 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
                 raise ValueError(f"prefixes.{name}: must have from 1 to {MAX_PROMPT_BYTES} bytes")
         if sum(len(text.encode()) + len(name) for name, text in self.prefixes.items()) > MAX_NAMED_BYTES:
             raise ValueError(f"prefixes: may have {MAX_NAMED_BYTES} bytes in all")
+
+    @property
+    def ring(self) -> list[str]:
+        """The servers that may lead or help any cell near them, in the file's order."""
+        return [server.name for server in self.servers if not server.disk_only]
 
     def server(self, name: str) -> ServerSettings | None:
         return next((server for server in self.servers if server.name == name), None)
@@ -285,7 +306,8 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
         """A reply can fail over only to a verifier of its own model, so a station needs two."""
         if self.pilot and self.pilot.servers:
             return self.pilot.servers
-        return tuple(dict.fromkeys(name for cell in self.pilot_cells() for name in self.candidates(cell)[:2]))
+        near = (name for cell in self.pilot_cells() for name in self.candidates(replace(cell, site_disk=None))[:2])
+        return tuple(dict.fromkeys(near))
 
     def url(self, address: str, scheme: Literal["ws", "http"] = "ws") -> str:
         return f"{scheme}{'s' if self.tls else ''}://{address}"
@@ -300,13 +322,17 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
         return self.url(host_and_port(server.host, server.admin_port), "http")
 
     def candidates(self, cell: CellSettings) -> list[str]:
-        """The servers that may hold a cell, in order of preference: its home, then those after it in the file.
+        """The servers that may hold a cell, in order of preference: its home, any site disk, then the ring's next.
 
         The list is short and of fixed length, so that no server's work grows with the fleet.
         """
-        names = [server.name for server in self.servers]
+        names = self.ring
         home = names.index(cell.home)
-        return (names[home:] + names[:home])[: self.most_candidates]
+        return [cell.home, *cell.site[1:], *(names[home + 1 :] + names[:home])[: self.most_candidates - 1]]
+
+    def standbys_of(self, cell: CellSettings) -> int:
+        """A site disk cannot take over, so it comes on top of the others."""
+        return min(self.standbys, len(self.ring) - 1) + bool(cell.site_disk)
 
     @property
     def most_candidates(self) -> int:
@@ -314,7 +340,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
 
     def neighbours(self, name: str) -> list[str]:
         """The servers that may lend to this one: the two before it in the file, and the two after."""
-        names = [server.name for server in self.servers]
+        names = self.ring
         at = names.index(name) if name in names else 0
         nearest = dict.fromkeys(names[(at + step) % len(names)] for step in (1, -1, 2, -2))
         return [other for other in nearest if other != name]
@@ -337,8 +363,8 @@ def _check_pilot(fleet: Fleet) -> None:
         return
     for station in sorted({*fleet.pilot.stations} - {cell.station_name for cell in fleet.cells}):
         raise UserError(f"pilot.stations: there is no station named {station}")
-    for name in (name for name in fleet.pilot.servers if not fleet.server(name)):
-        raise UserError(f"pilot.servers: there is no server named {name}")
+    for name in (name for name in fleet.pilot.servers if name not in fleet.ring):
+        raise UserError(f"pilot.servers: there is no server named {name}" + " with a model" * bool(fleet.server(name)))
     if len({*fleet.pilot_servers()}) < 2:
         raise UserError("pilot: its model needs two servers, or no reply could survive the loss of one")
 
@@ -346,7 +372,7 @@ def _check_pilot(fleet: Fleet) -> None:
 def cell_urls(fleet: Fleet, cell: int) -> list[str]:
     """Where a phone looks for a cell, its home first."""
     names = [name for settings in fleet.cells if settings.id == cell for name in fleet.candidates(settings)]
-    return [fleet.phone_url(server) for name in names if (server := fleet.server(name))]
+    return [fleet.phone_url(server) for name in names if (server := fleet.server(name)) and not server.disk_only]
 
 
 def load_fleet(path: Path) -> Fleet:

@@ -70,11 +70,11 @@ def test_a_packaged_scenario_survives_being_handed_to_the_phones(name, tmp_path)
         ("at_s = 15", "at_s = 15\nservers = [1, 1]", "faults[0]: servers: names one twice"),
         ('"primary"', '"standby"\nservers = [1]', "faults[0]: servers: give these, or else target and cell"),
         ('"kill"', '"drop_phones"\nservers = [1]', "servers: drop_phones is not a fault of servers"),
-        ('"kill"', '"backhaul_cut"', 'faults[0].kind: must be one of "'),
+        ('"kill"', '"flood"', 'faults[0].kind: must be one of "'),
         ("seed = 1", "seed = 1\nstations = [{server = 3}]", "stations[0].server: must be from 0 to 2"),
         ("seed = 1", "seed = 1\nstations = [{server = 1}, {server = 1}]", "stations[1].server: an earlier station"),
         ("seed = 1", "seed = 1\nstations = [{server = 0, cells = [5]}, {server = 1, cells = [5]}]", "of cell 5 too"),
-        ("seed = 1", "seed = 1\nstations = [{server = 0, site_disk = true}]", "stations[0].site_disk: unknown key"),
+        ("seed = 1", "seed = 1\nstations = [{server = 0, site_disc = true}]", "stations[0].site_disc: unknown key"),
         ("seed = 1", "seed = 1\nstations = [{server = 0, verifier.max_batch = 0}]", "verifier.max_batch: must be"),
         ("seed = 1", "seed = 1\nstations = [{server = 0, verifier.threads = 2}]", "are for real models"),
         (

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from planted import planted
 from sim.test_differing import LONG_REPLIES, wavering
 from sim.test_skip import between
-from simulated import LONG, Probe, acks_sent, doubts, flowing, running, stored
+from simulated import LONG, Probe, acks_sent, doubts, events, flowing, running, stored
 
 from draftcell.lab.sim.records import RecordClient
 from draftcell.lab.sim.world import ViolationError
@@ -274,19 +274,29 @@ def test_a_deposed_primary_goes_on_without_its_successor_only_in_a_later_epoch()
     reaches_the_mark(sim, probe)
 
 
-def test_a_serving_primary_that_cannot_replace_a_dead_standby_goes_on_without_it():
+def test_a_standby_that_died_while_the_store_was_down_is_replaced_with_no_operator():
     sim = wavering(LONG_REPLIES, servers=4)
     sim.store.swap_late = lambda *swap: None
     mend = sim.faults.inject("etcd_down")
     sim.faults.inject("kill", sim.machines["s1"])
     sim.run_for(3)
     mend()
-    assert flowing(sim, 4) == EVERYONE
-    assert sim.primary().status(0).awaited == ["s1"]
-    sim.faults.go_on_without("s1")
     sim.run_until(lambda: sim.whole() and "s1" not in sim.record(0).names, 3, "new standbys")
     sim.faults.inject("kill")
     assert flowing(sim) == EVERYONE
+
+
+def test_a_phone_whose_session_only_the_missing_server_has_keeps_its_share_until_it_is_told_to_wait():
+    sim = running({"count": 6, "reply_tokens": 3000}, servers=4)
+    repairs = [sim.faults.kill(machine) for machine in sim.machines.values()]
+    for name in "s0", "s1", "s2":
+        sim.machines[name].folder.contents = {}
+    for repair in repairs[:3]:
+        repair()
+    refused_s = sim.now_s
+    while len({row["phone"] for row in events(sim, "refuse", refused_s)}) < 6:
+        assert len(sim.stations[0].table.shares) == 6 and sim.now_s < refused_s + 6
+        sim.run_for(0.01)
 
 
 def test_a_cell_that_is_soon_put_back_does_not_wait_for_a_dead_spare():
@@ -303,12 +313,11 @@ def test_a_cell_that_is_soon_put_back_does_not_wait_for_a_dead_spare():
 
 def test_a_serving_primary_does_not_step_down_for_a_recovery_that_the_store_would_refuse(monkeypatch):
     sim = running(servers=4)
+    sim.faults.inject("kill", sim.machines["s1"])
+    sim.faults.inject("power_cut")()
+    doubts(sim, "s1")
     monkeypatch.setattr(RecordClient, "probe", lambda client, done: done("it is over its quota"))
     monkeypatch.setattr(RecordClient, "swap", lambda client, *swap: sim.world.after(0.01, lambda: swap[-1]("quota")))
-    mend = sim.faults.inject("etcd_down")
-    sim.faults.inject("kill", sim.machines["s1"])
-    sim.run_for(3)
-    mend()
     sim.run_for(8)
     assert sim.primary().status(0).awaited == ["s1"]
     assert any("over its quota" in concern.text for concern in sim.primary().node.concerns())

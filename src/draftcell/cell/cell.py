@@ -87,7 +87,7 @@ class Cell:
             self.relay.report_strays(now)
             if service is not None:
                 phones = service.reach.stranded(service.scheduler.seats.by_phone.values(), now)
-                self._relayed.missed(phones, service.primary.membership.record.standbys)
+                self._relayed.missed(phones, service.primary.membership.record.heirs)
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving, self._notice)
@@ -118,7 +118,7 @@ class Cell:
         if self.service is not None or (election is not None and election.claiming):
             return True
         orphaned = 2 * silence.seconds > silence.limit_s
-        return orphaned and record is not None and {*record.standbys} - {missed} == {self.context.me}
+        return orphaned and record is not None and {*record.heirs} - {missed} == {self.context.me}
 
     @property
     def standbys_wanted(self) -> int:
@@ -136,7 +136,8 @@ class Cell:
         resources, now = self._resources, self.context.clock.time()
         runner = resources.loop.runner
         stalls, disk_s = resources.stalls, self.context.copy.stalled_s(now)
-        healthy = runner.measured and not (runner.hung(now) or self.unreached or stalls.stalling)
+        leads = not resources.disk_only
+        healthy = (runner.measured or not leads) and not (runner.hung(now) or self.unreached or stalls.stalling)
         healthy = healthy and disk_s < rule.STALLED_S
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
         primary = self.replica.record.primary if self.replica.record else None
@@ -144,13 +145,12 @@ class Cell:
         room = 0 if runner.slow else resources.room(sum(len(cell.connections) for cell in others if not cell.serving))
         cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
         cells = len(others) + self._siblings_dealt()
-        return Condition(
-            healthy, resources.draining, resources.seats(), len(self.connections), room, cold, lag_s, cells
-        )
+        load = resources.seats(), len(self.connections), room, cold, lag_s, cells
+        return Condition(healthy, resources.draining, *load, leads, self.context.site)
 
     def _siblings_dealt(self) -> int:
         """A lost hub's cells all elect at once, in different workers. So each takes them to be dealt out in turn."""
-        heirs = sorted(member.name for member in self.replica.record.standbys) if self.replica.record else []
+        heirs = sorted(member.name for member in self.replica.record.heirs) if self.replica.record else []
         if (me := self.context.me.name) not in heirs:
             return 0
         return len(range(heirs.index(me), self.elder_siblings, len(heirs)))
@@ -183,6 +183,8 @@ class Cell:
             awaited=replica.awaited,
             missing=replica.awaited if service and service.primary.doubt.missing else [],
             waiting_sessions=service.primary.doubt.waiting if service else 0,
+            site_disk=record.site[1] if record and record.site else "",
+            site_alone=self.standbys_wanted > 1 and record is not None and standbys == list(record.site[1:]) != [],
             median_tokens_s=median,
             slowest_5_percent_tokens_s=slowest,
         )
@@ -357,8 +359,8 @@ class Cell:
 
     def _current_status(self) -> Status:
         fleet, record = self._resources.fleet, self.replica.record
-        names = record.names if record else self.context.candidates[: fleet.standbys + 1]
-        servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server is not None]
+        names = record.names if record else self.context.candidates[: self.context.standbys + 1]
+        servers = [fleet.phone_url(server) for server in map(fleet.server, names) if server and not server.disk_only]
         padding = self.settings.bytes_per_draft_token  # the upload of a padded draft is steered by its timing
         packed_ms = 0 if padding else PACKED_MS
         doubt = self.service.primary.doubt.name if self.service and self.serving else 0

@@ -105,6 +105,7 @@ class Node:
         self.resources = Resources(fleet, network, verifier, *parts, model or fleet.model_of(name))
         self.resources.fingerprints = self._peers.fingerprints
         self._piloted = False  # its model has been a pilot's
+        self.resources.disk_only = name not in fleet.ring
         self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.round_trips_s = self._peers.steady_trips_s
@@ -129,7 +130,8 @@ class Node:
         for settings in (each for each in fleet.cells if self._is_me(self.me.name, each.id)):
             if (cell := self.cells.get(settings.id)) is not None:
                 cell.settings, cell.elder_siblings = settings, self._elder_siblings(settings)
-                cell.context.candidates, cell.context.standbys = fleet.candidates(settings), fleet.standbys
+                cell.context.candidates, cell.context.site = fleet.candidates(settings), settings.site
+                cell.context.standbys = fleet.standbys + bool(settings.site)
                 cell.announce()
                 for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
                     self._listener.confirm(connection)
@@ -208,7 +210,8 @@ class Node:
         if cell is None:
             raise UserError(f"{self.me.name} does not hold cell {cell_id}")
         records = filter(None, (cell.replica.record, cell.context.stored.record))
-        removed = [name for record in records for name in record.holders if not self.resources.fleet.server(name)]
+        named = (name for record in records for name in (*record.holders, *record.site))
+        removed = [name for name in named if not self.resources.fleet.server(name)]
         cell.replica.recover(frozenset([*without, *removed]) - {self.me.name}, self._probes.records_failure)
 
     def concerns(self) -> list[Concern]:
@@ -251,7 +254,8 @@ class Node:
             cell=settings.id,
             me=self.me,
             candidates=fleet.candidates(settings),
-            standbys=fleet.standbys,
+            standbys=fleet.standbys + bool(settings.site),
+            site=settings.site,
             copy=self.copies[settings.id],
             clock=self._clock,
             records=self.records,

@@ -63,6 +63,7 @@ class Resources:
     listener: PhoneListener
     stalls: Stalls
     model: ModelSettings  # as it was loaded, whatever the fleet file says now
+    disk_only: bool = False
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
     generation: int = 0  # see `Lineage`
@@ -277,9 +278,9 @@ class Service:
 
     def _surroundings(self) -> Surroundings:
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
-        standbys = [member.name for member in self.primary.membership.record.standbys]
+        standbys = [member.name for member in self.primary.membership.record.heirs]
         home = self._context.candidates[0]  # by the fleet file as it is now
-        nearby = pool([server.name for server in fleet.servers], home) if fleet.lend else []
+        nearby = pool(fleet.ring, home) if fleet.lend else []
         lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)

@@ -59,6 +59,8 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
             raise UserError(f"--without: {up[0]} is running, so it is not gone")
         if gone:
             print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")
+        for site in sorted({cell.site for cell in cells if cell.site and set(cell.site) <= set(gone)}):
+            print(f"Empty the data folders of {' and '.join(site)} before they start again, or they may serve alone.")
         while holders:
             names, late = {name for each in holders.values() for name in each}, time.monotonic() > deadline
             answers = await admin.statuses(server for server in fleet.servers if server.name in names)

@@ -42,7 +42,7 @@ def serve(
     history
         A file to which each batch is appended, for `draftcell check`.
     via
-        PEER=HOST:PORT: reach that server through another address.
+        PEER=HOST:PORT: reach that server, or a shaper's HOST:PORT, through another address.
     workers
         The processes that share this server's cells. The default follows its cells, batch size and cores.
     """

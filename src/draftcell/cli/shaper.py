@@ -15,7 +15,9 @@ from draftcell.net.process import prepare, stop_signal
 from draftcell.settings import load_fleet
 
 
-def shaper(*, fleet: Path, listen: str, cell: int = 0, history: Path | None = None) -> None:
+def shaper(
+    *, fleet: Path, listen: str, cell: int = 0, history: Path | None = None, via: list[str] | None = None
+) -> None:
     """Stand in for one cell's radio: carry its simulated phones' traffic, and enforce their uplink shares.
 
     SIGUSR1 cuts every phone connection and fails new ones, until SIGUSR2.
@@ -34,13 +36,15 @@ def shaper(*, fleet: Path, listen: str, cell: int = 0, history: Path | None = No
         The cell's id.
     history
         Append each share change to this file.
+    via
+        HOST:PORT=HOST:PORT: reach that server's phone port through another address.
     """
     prepare()
-    uvloop.run(_run(fleet, cell, parse_address(listen), history))
+    uvloop.run(_run(fleet, cell, parse_address(listen), history, dict(item.partition("=")[::2] for item in via or [])))
 
 
-async def _run(fleet: Path, cell: int, listen: Address, history: Path | None) -> None:
-    process = Shaper(load_fleet(fleet), cell, history)
+async def _run(fleet: Path, cell: int, listen: Address, history: Path | None, via: dict[str, str]) -> None:
+    process = Shaper(load_fleet(fleet), cell, history, via)
 
     def reload() -> None:
         try:

@@ -20,6 +20,7 @@ def up(
     data: Path = Path("draftcell-data"),
     phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=10_000))] = 0,
     cells: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=16))] = None,
+    site_disk: Annotated[bool, Parameter(negative=())] = False,
     model: str | None = None,
     prefix: Annotated[list[str] | None, Parameter(negative=())] = None,
     policy: PolicyName | None = None,
@@ -37,6 +38,8 @@ def up(
         Keep this many simulated phones asking.
     cells
         Start a hub, with this many cells on one strong verifier.
+    site_disk
+        Give the station a second machine with a disk and no model, on three more ports.
     model
         A Hugging Face model's name or folder, or plugin:NAME. The default is the hash stand-in.
     prefix
@@ -46,10 +49,10 @@ def up(
     port
         The first of ten ports in a row, and of one more for each further cell. The default is 7400.
     """
-    if port is not None and port + PORTS + (cells or 1) - 1 > 65_536:
-        raise UserError(f"--port: {cells} cells need more ports than there are after {port}")
+    if port is not None and port + PORTS + (cells or 1) - 1 + 3 * site_disk > 65_536:
+        raise UserError(f"--port: {cells or 1} cells need more ports than there are after {port}")
     interruptible()
-    fleet = prepare_fleet(data, model, policy, port, cells)
+    fleet = prepare_fleet(data, model, policy, port, cells, site_disk)
     asyncio.run(run_cell(data, _with_prefixes(fleet, prefix or []), phones))
 
 

@@ -31,6 +31,7 @@ class CellView(Struct):
     missing: list[str] = []  # while it is in doubt
     waiting_sessions: int = 0  # because of that
     station: str = ""
+    site_disk: str = ""
 
 
 class ServerView(Struct):
@@ -60,10 +61,9 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
     for name, answer in answers.items():
         for report in answer.cells if isinstance(answer, ServerStatus) else []:
             reports.get(report.cell, {})[name] = report
-    wanted = min(fleet.standbys, len(fleet.servers) - 1)
     up = {name for name, answer in answers.items() if isinstance(answer, ServerStatus)}
     down = {cell.id: [name for name in fleet.candidates(cell) if name not in up] for cell in fleet.cells}
-    cells = [_cell(cell, reports[cell.id], wanted, down[cell.id]) for cell in fleet.cells]
+    cells = [_cell(cell, reports[cell.id], fleet.standbys_of(cell), down[cell.id]) for cell in fleet.cells]
     servers = [_server(name, answer) for name, answer in answers.items()]
     for cell in cells:
         _add_worst_concern(cell, servers)
@@ -76,6 +76,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     epoch = max((report.epoch for report in reports.values()), default=0)
     current = {name: report for name, report in reports.items() if report.epoch == epoch}
     view = CellView(settings.id, settings.home, epoch=epoch, station=settings.station_name)
+    view.site_disk = settings.site_disk or ""
     view.primary = next((name for name, report in current.items() if report.role == "primary"), None)
     if view.primary is None:
         named = next((report.primary for report in current.values() if report.primary), None)
@@ -94,6 +95,8 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     elif lead.missing:
         view.missing, view.waiting_sessions = lead.missing, lead.waiting_sessions
         view.state = view.note = f"serving in doubt without {some(lead.missing)}, {lead.waiting_sessions:,} waiting"
+    elif lead.site_alone:
+        view.state = view.note = "serving on site alone"
     elif len(lead.standbys) < wanted_standbys:
         view.state = view.note = f"serving with {len(lead.standbys)} of {wanted_standbys} standbys"
     elif view.primary != settings.home:

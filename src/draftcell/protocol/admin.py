@@ -27,6 +27,7 @@ CAUSES = (
         "settings",
         "unreached",
         "peer",
+        "site",
         "standbys",
         "engine",
         "shaper",
@@ -64,6 +65,8 @@ class CellStatus(Struct):
     awaited: list[str] = []  # servers without which the cell cannot be served, change its record or end its doubt
     missing: list[str] = []  # the server that the cell went on without, while it is in doubt; only from a primary
     waiting_sessions: int = 0  # because of that
+    site_disk: str = ""  # by the cell's record
+    site_alone: bool = False  # no server elsewhere is in step, as when the backhaul is cut; only from a primary
     median_tokens_s: float | None = None  # that the replies under way have really had, if there are any
     slowest_5_percent_tokens_s: float | None = None
 

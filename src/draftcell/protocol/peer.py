@@ -59,6 +59,7 @@ class Record(Struct, frozen=True, gc=False):
     ranked: Term = 0  # a term past its own that a primary has ranked sessions in, which only wrong dates bring about
     found: Found | None = None  # when its doubt began, in case a missing server has the note of a `Removal`
     open_lines: tuple[Line, ...] = ()  # so that a primary whose disks lack one still closes it
+    site: tuple[str, ...] = ()  # the home and its disk, one of which has every write (`replication.site`)
 
     @property
     def term(self) -> int:
@@ -73,6 +74,15 @@ class Record(Struct, frozen=True, gc=False):
     def backers(self) -> tuple[Member, ...]:
         """Those besides the primary that acks may rest on."""
         return (*self.standbys, self.reserve) if self.reserve else self.standbys
+
+    @property
+    def on_site(self) -> tuple[Member, ...]:
+        return tuple(member for member in self.members if member.name in self.site)
+
+    @property
+    def heirs(self) -> tuple[Member, ...]:
+        """The standbys that may lead."""
+        return tuple(member for member in self.standbys if member.name not in self.site[1:])
 
     @property
     def names(self) -> list[str]:
@@ -184,10 +194,12 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     cold: bool = False  # another standby's cache holds much more of the cell's text
     lag_s: Seconds = 0.0  # the most that its host or its disk has lately added to a wait
     cells: Count = 0  # others that it leads, or is about to inherit
+    leads: bool = True  # or else it is only a disk
+    site: tuple[str, ...] = ()  # of this cell, by its fleet file
 
     @property
     def willing(self) -> bool:
-        return self.healthy and not self.draining
+        return self.healthy and self.leads and not self.draining
 
     @property
     def stalled(self) -> bool:
@@ -242,6 +254,7 @@ class Holdings(Step):
     progress: Progress = (0, 0)  # up to which this copy last held all that its primary did
     removed: Removal | None = None
     waits: Waits = {}
+    barred: bool = False  # the last primary may have gone on without this one's claim, which the store had lost
 
 
 class Fill(Step):
@@ -269,6 +282,7 @@ class Write(Step):
     waits: Waits = {}  # likewise
     cleared: list[bytes] = []  # among the pieces' sessions, in a cell that is in doubt
     early: bool = False  # acks may rest on this write, although the standby has yet to get the archive
+    barred: dict[Member, Serial] = {}  # standbys, each with the last version that a lost claim of its could have
 
 
 class Confirm(Step):

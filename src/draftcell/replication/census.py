@@ -5,7 +5,7 @@ each of those processes must answer once more, since a disk could have been rest
 the moment of that roll call the primary had every token that is left, and no other could acknowledge one.
 
 An epoch's first census may leave out one silent server. That one can acknowledge nothing alone, but may have tokens
-that no other has (`doubt`).
+that no other has (`doubt`). A term that a `site` begins by itself leaves out all the rest.
 """
 
 from collections.abc import Callable
@@ -24,7 +24,9 @@ class Census:
         self.without = claim.without  # left out of the first census, since this epoch is past any of theirs
         self.taken_at = -inf  # when the last roll call that everyone answered began
         self.left_out: tuple[str, ...] = ()  # of that roll call
+        self.present: tuple[Member, ...] = ()  # at it
         self._context = context
+        self._off_site = claim.record.unmerged if claim.on_site else ()
         self._named = claim.record.holders
         self._former = claim.former  # as the others remembered them, for the first census
         self._merged: dict[str, Member] = {}
@@ -59,7 +61,8 @@ class Census:
         awaited = self.awaited
         ignored = now > self._called_at + ABSENT_S + self._context.longest_round_trip_s(awaited)
         if not awaited or (len(awaited) == 1 and silent is not None and self._present and (unmerged or ignored)):
-            self.left_out = tuple(awaited)
+            self.left_out, self._off_site = (*awaited, *self._off_site), ()
+            self.present = tuple(member for name, member in self._merged.items() if name in self._present)
             self.taken_at, self._after, self.without, self._former = self._called_at, None, frozenset(), ()
         elif now >= self._repeat_at:
             self._repeat_at = now + HEARTBEAT_S
@@ -84,4 +87,4 @@ class Census:
             return []
         context = self._context
         names = dict.fromkeys([*self._named, *self.left_out, *context.candidates, *self._former, *context.former()])
-        return [name for name in names if name != context.me.name and name not in self.without]
+        return [name for name in names if name != context.me.name and name not in (*self.without, *self._off_site)]

@@ -8,10 +8,13 @@ There are three ways in, and each ends in a compare-and-swap:
 
 The last two may go on without one silent server. The record then names it, and the cell is in `doubt`.
 
+A fourth needs no store: the two machines of a `site` begin a term by themselves, in doubt of all the others.
+
 Waiting times only choose among servers that may all safely claim.
 """
 
 from dataclasses import dataclass
+from dataclasses import replace as replace_fields
 
 from msgspec.structs import replace
 
@@ -34,6 +37,7 @@ class Claim:
     era: str = ""  # of the store, in which it was made
     lines: tuple[Lines, ...] = ()  # of each server that answered
     waits: tuple[Waits, ...] = ()  # likewise
+    on_site: bool = False  # so the store has not been told
 
 
 @dataclass(frozen=True)
@@ -54,6 +58,7 @@ class Poll:
     outsiders: tuple[str, ...] = ()  # servers that are no candidates, and that a founding has yet to hear
     date_s: float = 0.0  # by this server's clock, which may be wrong
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
+    cell_site: tuple[str, ...] = ()  # by the fleet file
 
     @property
     def records(self) -> list[Record]:
@@ -70,6 +75,10 @@ class Poll:
         return max(0, int(self.date_s * 1e6), *(max(record.term, record.ranked) for record in self.records))
 
     @property
+    def open_lines(self) -> tuple[int, ...]:
+        return tuple(sorted({line for each in self.records for line in each.open_lines}))
+
+    @property
     def former(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys(name for witness in self.answers.values() for name in witness.former))
 
@@ -84,10 +93,17 @@ class Poll:
         return [*self.silent(self.holders), *self.outsiders]
 
     @property
+    def site(self) -> tuple[str, ...]:
+        """For a founding or a recovery. There is none once an operator has declared both of its machines off."""
+        site = (self.record and self.record.site) or self.cell_site
+        return () if (self.gone or frozenset()).issuperset(site) else site
+
+    @property
     def founders(self) -> list[str]:
         """The members of a new cell, its primary first."""
         names = [name for name in self.candidates if name not in (self.gone or ())]
-        return [name for name in names if [name] != self.silent(names)][: self.standbys + 1]
+        names = [name for name in names if [name] != self.silent(names)][: self.standbys + 1]
+        return sorted(names, key=lambda name: name in self.cell_site[1:])
 
     @property
     def awaited(self) -> list[str]:
@@ -98,7 +114,8 @@ class Poll:
         """Of the answers that a recovery or a founding needs. The last server is given a moment, to save a doubt."""
         home_silent = self.candidates[0] in self.awaited
         patience_s = ANSWER_S if self.record is not None else GIVE_UP_S * (1 + home_silent)
-        return len(self.awaited) > (len(self.answers) > 1 and self.ignored_s >= patience_s)
+        off_site = len(self.silent(list(self.site))) == 2
+        return off_site or len(self.awaited) > (len(self.answers) > 1 and self.ignored_s >= patience_s)
 
     @property
     def listed(self) -> bool:
@@ -125,6 +142,8 @@ def electors(stored: Record | None, known: Record | None) -> list[str]:
 def decide(poll: Poll) -> Claim | str:
     """A claim, or what the server is waiting for."""
     record = poll.record
+    if not poll.answers[poll.me].condition.leads:
+        return ""
     if record is None:
         return _found(poll)
     if poll.stored is None and poll.gone is None:
@@ -132,9 +151,29 @@ def decide(poll: Poll) -> Claim | str:
     # A primary that stood aside for its disk would take the cell back before any restarted server could recover it.
     aside = poll.me == record.primary and poll.answers[poll.me].condition.stalled
     counted_on = poll.unheard if record.unmerged else poll.silent(record.holders)
-    if poll.listed and not aside and not set(counted_on) & (poll.gone or set()):
+    off_site = record.site and poll.request is None and poll.answers.keys().isdisjoint(record.on_site)
+    if poll.listed and not (aside or off_site) and not set(counted_on) & (poll.gone or set()):
         return _take_over(poll, record)
     return _recover(poll, record)
+
+
+def on_site(poll: Poll) -> Claim | None:
+    """For the home, if it and its disk hear no primary. Emptied folders, as after both were given up, begin nothing."""
+    record, site = poll.record, poll.cell_site
+    there = {member: witness for member, witness in poll.answers.items() if member.name in site}
+    if record is None or record.site != site or site[:1] != (poll.me.name,) or len(there) < 2:
+        return None
+    if not any(each.whole for each in there.values()):
+        return None
+    if not all(each.lost and each.condition.site == site and not each.condition.stalled for each in there.values()):
+        return None
+    disk = tuple(member for member in there if member != poll.me)
+    own = Record(record.epoch + EPOCH_LEAP, record.version, poll.me, disk, dated=poll.dated, site=site)
+    others = tuple(name for name in poll.holders if name not in site)
+    reason = f"no other server has taken the cell, so it goes on with {site[1]}"
+    own = replace(own, found=record.found, open_lines=poll.open_lines)
+    claim = _claim(replace_fields(poll, gone=None), own, reason, (), others)
+    return replace_fields(claim, on_site=True)
 
 
 def lacking(names: list[str]) -> str:
@@ -148,7 +187,7 @@ def _found(poll: Poll) -> Claim | str:
     if poll.short or len(founders) < 2:
         return f"a new cell needs {', '.join(poll.awaited or poll.unheard)} to answer"
     standbys = tuple(member for name in founders[1:] for member in poll.answers if member.name == name)
-    record = Record(0, 0, poll.me, standbys, dated=poll.dated)
+    record = Record(0, 0, poll.me, standbys, dated=poll.dated, site=poll.site)
     return _claim(poll, record, "the cell is new", (), tuple(poll.awaited))
 
 
@@ -180,8 +219,11 @@ def _witnesses(poll: Poll, record: Record) -> list[str]:
 def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
     if record.primary in poll.answers and not poll.answers[record.primary].lost:
         return f"{record.primary.name} still leads"
+    heard_on_site = [member for member in record.on_site if member in poll.answers]
     if not witnesses:
         return f"no other server confirms that {record.primary.name} is lost"
+    if record.site and poll.me not in record.on_site and not any(poll.answers[m].lost for m in heard_on_site):
+        return f"{heard_on_site[0].name} still hears {record.primary.name}"
     # Where acks may have skipped this server, it could do nothing without another that the record names.
     named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
     if record.skips and not set(witnesses) & set(named):
@@ -192,12 +234,14 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
 
 def _outranked(poll: Poll, record: Record) -> str:
     """A better placed standby is given a moment to claim, and is passed over if it does not."""
-    heirs = {member: poll.answers[member].condition for member in record.members if member in poll.answers}
+    heirs = {
+        member: poll.answers[member].condition for member in (record.primary, *record.heirs) if member in poll.answers
+    }
     own, phones = heirs[poll.me], max(condition.phones for condition in heirs.values())
     best = min(heirs, key=lambda member: heirs[member].rank(phones))
     if best != poll.me and poll.waited_s < (LATE_S if own.willing else ABSENT_S):
         return f"{best.name} is better placed to take over"
-    unheard = poll.silent([member.name for member in record.standbys])
+    unheard = poll.silent([member.name for member in record.heirs])
     if unheard and own.cold and poll.waited_s < LATE_S:
         return f"{unheard[0]} may have the sessions' text cached"
     return ""
@@ -209,6 +253,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     if poll.short:
         restarted = poll.me not in record.members or record.quorum or poll.emptied
         why = "a restarted disk may be old" if restarted else "the record store may have been restored"
+        why = "every write needs the site" if poll.listed and record.site else why
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
     if len(poll.answers) < 2:
         return "recovery needs a second server"
@@ -219,7 +264,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         disk, away = poll.answers[member], member.name != poll.candidates[0]
         spare = member.name not in (electors(poll.stored, disk.known) or record.names)
         behind = any(behind_s(disk.lines, other.lines) > GIVE_UP_S for other in poll.answers.values())
-        unfit = disk.condition.stalled, spare, not disk.whole, behind
+        unfit = not disk.condition.leads, disk.condition.stalled, spare, not disk.whole, behind
         running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
         return *unfit, disk.condition.draining, not running, away, disk.condition.cells, order.index(member.name)
 
@@ -234,8 +279,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)
     recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1, dated=poll.dated)
-    lines = sorted({line for each in poll.records for line in each.open_lines})
-    recovery = replace(recovery, found=record.found, open_lines=tuple(lines))
+    recovery = replace(recovery, found=record.found, open_lines=poll.open_lines, site=poll.site)
     reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
     return _claim(poll, recovery, reason, tuple(poll.silent(others)), tuple(poll.awaited))
 

@@ -33,6 +33,8 @@ class Context:
     added_with: Callable[[], tuple[str, ...]] = tuple  # see `Witness`
     servers: Callable[[], list[str]] = list  # of the whole fleet
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
+    site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
+    barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
     rival: Record | None = None  # the last that deposed this process. Only one server may know it.

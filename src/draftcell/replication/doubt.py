@@ -83,14 +83,13 @@ class Doubt:
         """How far that server's copy has got, if it is whole, or else its note of one that was dropped."""
         if (found := self.found) is None:
             return
-        if found.dropped is None:
-            short = note is not None and note.passed(found)
-        else:
-            short = name in found.without and not (reached and reached >= found.dropped)
+        unmet = tuple(each for each in found.without if each != name)  # a site leaves out several
+        served_on = bool(found.dropped and reached and reached >= found.dropped)
+        short = (note is not None and note.passed(found)) if found.dropped is None else not (unmet or served_on)
         if short or found.short:
             self._run_out(found)
         elif name in found.without:
-            self.found = None
+            self.found = replace(found, without=unmet) if unmet and not served_on else None
 
     def _run_out(self, found: Found) -> None:
         """Those copies may be short. What has been served since is stamped in a later line, and stays."""

@@ -6,7 +6,7 @@ from math import inf
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
-from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of
+from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of, on_site
 from draftcell.replication.context import Context
 from draftcell.replication.enquiry import Enquiry
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
@@ -37,6 +37,8 @@ class Election:
         self._watched: dict[int, tuple[int, float]] = {}  # by line: the first clock that its primary told, and when
         self._log_at: dict[str, float] = {}  # by reason
         self._enquiry = Enquiry(context)
+        self._asked_disk_at = -inf
+        self._site_lost_at = inf  # since when neither this server nor its site disk has heard a primary
         self._current = False  # `stored` is from the latest read
         self._busy = False
         self._refusal = ""  # of the last swap. A store that is over its quota still answers reads.
@@ -44,6 +46,9 @@ class Election:
         self.explained = ""
 
     def tick(self, now: float) -> None:
+        if self._context.site[:1] == (self._context.me.name,) and (claim := self._on_site(now)):
+            self._won(claim)
+            return
         if self._busy:
             return
         if now >= self._poll_at:
@@ -76,6 +81,17 @@ class Election:
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
             self._decide(self._context.clock.time())
 
+    def _on_site(self, now: float) -> Claim | None:
+        """Any claim through the store is given a moment first, since it may leave no doubt."""
+        context = self._context
+        if now >= self._asked_disk_at + HEARTBEAT_S:
+            self._asked_disk_at = now
+            context.send(context.site[1], PreVote(context.cell, int(now * 1000)))
+        claim = on_site(self._poll(now))
+        self._site_lost_at = min(self._site_lost_at, now) if claim else inf
+        waited_s = now - max(self._site_lost_at, self._began_at) - context.longest_round_trip_s(context.candidates)
+        return claim if waited_s > ABSENT_S else None
+
     def _read(self) -> None:
         context = self._context
         now, record = context.clock.time(), context.stored.record
@@ -87,7 +103,9 @@ class Election:
         self.stored, self._busy, self._current = record, False, True
         self.newest = newest_of(self.newest, record)
         newest = newest_of(self.newest, context.copy.record)
-        names = electors(record, newest) or context.candidates[: context.standbys + 1]
+        names = electors(record, newest)
+        if newest is None or not newest.heirs:  # it may list only a site disk, which never claims
+            names += context.candidates[: context.standbys + 1]
         if context.me.name not in names and context.gone is None:
             self.spare_since = self.spare_since or now
             self.waiting_for, self.awaited = "", []
@@ -134,6 +152,7 @@ class Election:
             all_heard_s=now - max(self._short_at, self._began_at),
             emptied=context.copy.early or (context.copy.discarded and not context.copy.whole),
             date_s=context.clock.date(),
+            cell_site=context.site,
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
         poll = replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll

@@ -24,6 +24,7 @@ class Follower:
     def __init__(self, name: str, now: float) -> None:
         self.name = name
         self.member: Member | None = None  # the process that answered
+        self.joined_at = now  # when it first did
         self.stand_in: Member | None = None  # a process that counts in place of any that the record names
         self.condition: Condition | None = None
         self.stage = Stage.CALLING

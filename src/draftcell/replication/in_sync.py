@@ -4,7 +4,7 @@ One more server than is listed gets every write. That reserve can replace a stan
 standby, and shows which side is cut off when every listed standby falls silent.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from math import inf
 
 from msgspec.structs import replace
@@ -50,8 +50,9 @@ class InSyncSet:
         def follow(name: str) -> Follower:
             return followers.get(name) or followers.setdefault(name, before.get(name) or Follower(name, now))
 
-        for member in (member for record in records for member in record.backers):
-            follow(member.name)
+        for name in (name for record in records for name in (*(m.name for m in record.backers), *record.site)):
+            if name != context.me.name:
+                follow(name)
         self._answering = []
         leaving: list[Follower] = []
         for name in context.candidates:
@@ -64,21 +65,30 @@ class InSyncSet:
         self._judge(now)
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
         hopeful.sort(key=lambda follower: follower.name in self.late or follower.name in self._unsteady)
-        ailing = all(each.condition and not each.condition.healthy for each in hopeful[: context.standbys])
+        ailing = all(
+            each.condition and not (each.condition.healthy and each.condition.leads)
+            for each in hopeful[: context.standbys]
+        )
         if ailing and hopeful[context.standbys :] and not context.condition().willing:
             hopeful.sort(key=lambda follower: follower.name in self.late or follower.ailing)  # one must take the cell
         leaving.sort(key=lambda follower: follower.stalled)
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
+        site = next((record.site for record in records if record.site), ())
+        if site and {context.me.name, *self.preferred}.isdisjoint(site):  # likewise
+            there = [each for each in followers.values() if each.name in site and each.stage != Stage.CALLING]
+            self.preferred += [each.name for each in sorted(there, key=lambda each: each.name in self.late)[:1]]
         listed = [member.name for record in records for member in record.standbys]
         self.fed = {*listed, *self.preferred, *(name for name, each in followers.items() if not each.draining)}
         for name in to_merge:
             if follow(name).stalled:  # it can give its copy, but take nothing
                 self.fed.discard(name)
 
-    def choose(self, record: Record, bound: list[Member], released: int) -> Record | None:
+    def choose(
+        self, record: Record, bound: list[Member], released: int, admits: Callable[[Follower], bool] = bool
+    ) -> Record | None:
         """What the record should say, or None while it must stay as it is. `bound` are or may yet be listed."""
-        fit = {f.member: f for f in self._confirming if f.name not in self.late and f.member is not None}
+        fit = {f.member: f for f in self._confirming if f.name not in self.late and f.member and admits(f)}
         self.joining = [member for member in fit if member not in bound and member.name in self.preferred]
         if any(member in fit for member in bound):
             self.joining = [m for m in self.joining if m.name not in self._unsteady and fit[m].confirming]

@@ -3,6 +3,7 @@
 A write is on every member of the record, or on all but one standby and on the reserve. Only a process that has run
 since the record listed it knows that it has forgotten nothing. So a listed process may go on alone where acks never
 skip, and otherwise once it has merged one more such process. Any other primary needs a census.
+Where the record names a `site`, one of those processes must be there.
 
 Copies that were dropped with a removed cell leave only a note of how far they had got. If a census finds none left that
 got as far, the rest may be short, so their sessions expire too. They also do if all but one of the record's servers
@@ -14,7 +15,8 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Found, Holdings, Lines, Member, Record, Removal
+from draftcell.protocol.peer import Found, Holdings, Lines, Member, Removal
+from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
 from draftcell.sessions import lines
@@ -26,15 +28,17 @@ AHEAD_S = 2  # of a line's clock, that a removal reaches: a deposed primary's di
 class Inheritance:
     """Owns which of the record's servers have been merged. Each of those has also refused all earlier epochs."""
 
-    def __init__(self, context: Context, record: Record, begin_line: Callable[[], object]) -> None:
+    def __init__(self, context: Context, claim: Claim, begin_line: Callable[[], object]) -> None:
         self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
         self.found: Found | None = None  # by a census that left a server out, if no process vouched for it
         self.began_at = context.clock.time()
         self._context = context
-        self._record = record
-        self._listed = not record.quorum
-        self._vouched = self._listed and not record.skips
+        record = self._record = claim.record
+        away = record.site and context.me.name not in record.site
+        self._listed = not (record.quorum or claim.on_site)
+        self._vouchers = record.on_site if away else record.backers
+        self._vouched = self._listed and not (record.skips or away)
         self._merged: set[str] = set()
         copy = context.copy
         self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
@@ -54,7 +58,7 @@ class Inheritance:
     def merged(self, member: Member, theirs: Holdings) -> None:
         self._merged.add(member.name)
         self._stamps.update(theirs.stamps)
-        self._vouched |= self._listed and theirs.whole and member in self._record.backers
+        self._vouched |= self._listed and theirs.whole and member in self._vouchers and not theirs.barred
         if theirs.removed:
             self._dropped.setdefault(member.name, theirs.removed)
         elif theirs.whole:

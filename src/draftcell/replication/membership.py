@@ -70,6 +70,11 @@ class Membership:
         """An answer that is still on its way must not reach a later epoch."""
         self._changed, self._deposed = lambda: None, lambda reason: None
 
+    def amend(self, record: Record) -> None:
+        """For a site's own term, whose record the store has not been offered."""
+        self.record = replace(record, version=record.version + 1)
+        self.possible = [self.record]
+
     def steer(self, now: float, wanted: Record | None, again: bool = False) -> None:
         """Work towards `wanted`, and write it `again` if it stands. None means that nothing may change."""
         if self._busy or now < self._retry_at:

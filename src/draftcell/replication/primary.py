@@ -1,7 +1,7 @@
 """The primary of one epoch: it streams writes, and releases each only when its quorum has synced it."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -20,6 +20,7 @@ from draftcell.replication.doubt import Doubt
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
+from draftcell.replication.site import Site
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions import lines
@@ -33,6 +34,7 @@ class Held(NamedTuple):
     written: int
     release: Callable[[], object] | None
     pieces: list[Piece]
+    barred: Collection[Member]
 
 
 class Occupant(Protocol):
@@ -68,10 +70,11 @@ class Primary:
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self.ageing = Ageing(context, self)
         self.doubt = Doubt(context, self, record)
+        self.site = Site(context, self)
         self.released = 0  # the last write that was
         self._context = context
         self._streams = Streams(context, self)
-        self._inheritance = Inheritance(context, record, self.begin_line)
+        self._inheritance = Inheritance(context, claim, self.begin_line)
         self._deposed = deposed
         self._copy = copy = context.copy
         self._began_at = self._ticked_at = now
@@ -81,6 +84,8 @@ class Primary:
         self._held: deque[Held] = deque()
         self._listed = dict.fromkeys(record.standbys, now)  # each with when it was listed
         self._skipped: list[str] = []
+        self._barred: Collection[Member] = ()  # by the newest released write
+        self._on_site = claim.on_site
         self._unadmitted_at: float | None = None  # when a restarted server that has no stand-in caught up
         self.in_sync.muster(now, [record], [])
         for name in claim.absent:
@@ -109,6 +114,11 @@ class Primary:
     def seq(self) -> int:
         """Of the last write."""
         return self._streams.seq
+
+    @property
+    def heirs(self) -> list[str]:
+        """The standbys that could take the cell over now."""
+        return [member.name for member in self.membership.record.heirs if member.name not in self.in_sync.late]
 
     def next_rank(self, above: Rank = (0, 0)) -> Rank:
         """For a session whose phone's request is taken now. Only under wrong dates is `above` past this term."""
@@ -166,10 +176,11 @@ class Primary:
         """Save pieces that the table already holds, here and on the standbys, and then call `release`."""
         now = self._wrote_at = self._context.clock.time()
         record = self._copy.record = self.membership.record
-        self._streams.write(pieces, record, self._deaf(now), now)
+        barred = self._to_bar()
+        self._streams.write(pieces, record, self._deaf(now), barred, now)
         written = self._copy.save(pieces)
         if release is not None or len(self._held) < MOST_HELD_HEARTBEATS:
-            self._held.append(Held(self._streams.seq, now, written, release, pieces))
+            self._held.append(Held(self._streams.seq, now, written, release, pieces, barred))
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
@@ -211,7 +222,7 @@ class Primary:
             self.doubt.tick(now)
         else:
             after = inheritance.began_at if inheritance.needs_census(now) else None
-            self.census.want(after, now, self._silent if self.membership.answered else None)
+            self.census.want(after, now, self._silent if self.membership.answered and not self._on_site else None)
 
     def _silent(self, name: str) -> bool:
         """One that the claim went without has had its time."""
@@ -263,11 +274,21 @@ class Primary:
             self._deposed("its disk stalled before it could serve")
         elif unlisted and self.membership.trouble:
             self._deposed("it lost the record store before it could serve")
+        elif self.held_s(now) > ABSENT_S and (reason := self._stuck_on_site(now)):
+            self._deposed(reason)
         elif self.held_s(now) > ABSENT_S and not self.membership.trouble:
             absent = self.blocked_by(now - ABSENT_S)
             backed = any(each.confirming and not self._silent(name) for name, each in self.in_sync.followers.items())
             if len(absent) == 1 and self._silent(absent[0]) and backed:
                 self._deposed(f"only a recovery can go on without {absent[0]}")
+
+    def _stuck_on_site(self, now: float) -> str:
+        """Why only another term can go on, if so."""
+        if not self._inheritance.complete:
+            return "its site disk fell silent" if self._on_site and any(map(self._silent, self.census.awaited)) else ""
+        if self.site.silent(now):
+            return f"every write needs {' or '.join(self.site.needed)}"
+        return "its site disk cannot be listed" if self.site.unlisted(now) else ""
 
     def peer_lost(self, name: str) -> None:
         follower = self.in_sync.followers.get(name)
@@ -336,9 +357,11 @@ class Primary:
         complete = self._inheritance.review(self.membership.read_back, self.census.taken_at, missing)
         if counted:
             self.doubt.counted(missing, self._inheritance.found)
-            but = f" but {missing[0]}, so sessions that no phone vouches for must wait" if missing else ""
+            but = f" but {', '.join(missing)}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
             self.doubt.void_waits()
+            if self._on_site:
+                self.membership.amend(replace(self.membership.record, found=self.doubt.found))
         if complete:
             self.doubt.drop_short()
         if complete and self.doubt.recorded and self._streams.promote(self._context.clock.time()):
@@ -352,7 +375,7 @@ class Primary:
             return  # a successor would not know of the doubt
         confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
-            self.released, self.fresh_at, _, release, _ = held.popleft()
+            self.released, self.fresh_at, _, release, _, self._barred = held.popleft()
             if release is not None:
                 release()
 
@@ -365,10 +388,14 @@ class Primary:
         return (self.stuck(now) or unanswered) and not self.serving(now + ANSWER_S)
 
     def _steer(self, now: float) -> None:
-        membership, in_sync = self.membership, self.in_sync
-        self._unadmitted_at = quorum.admit_stand_ins(in_sync.followers, membership.binding, self.census.taken_at)
+        membership, in_sync, site = self.membership, self.in_sync, self.site
+        admitted = {name: follower for name, follower in in_sync.followers.items() if site.admits(follower)}
+        self._unadmitted_at = quorum.admit_stand_ins(admitted, membership.binding, self.census.taken_at)
         self.release()
-        wanted = in_sync.choose(membership.record, membership.bound, self.released)
+        wanted = in_sync.choose(membership.record, membership.bound, self.released, site.admits)
+        if wanted and site.needed and not any(member.name in site.needed for member in wanted.standbys):
+            wanted = None
+        wanted = wanted and replace(wanted, site=site.to_name(wanted.standbys))
         if self._inheritance.complete and not self.doubt.recorded:
             wanted = wanted or membership.record
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
@@ -386,11 +413,25 @@ class Primary:
         self._skipped = skipped
 
     def _unaccounted_at(self) -> float | None:
-        """A restored store may have lost a successor's claim. Only the listed processes, or a census, rule that out."""
+        """A restored store may have lost a successor's claim. Each listed process must rule that out or be barred."""
         since, bound = self.membership.doubted_at, self.membership.bound
         if since is None or self.census.taken_at > since:
             return None
-        return None if quorum.confirmed_since(self.in_sync.followers, bound, since) else since
+        unbarred = [member for member in bound if member not in self._barred or self.fresh_at <= since]
+        return None if not unbarred or quorum.confirmed_since(self.in_sync.followers, unbarred, since) else since
+
+    def _to_bar(self) -> dict[Member, int]:
+        """The late standbys, while the store is in doubt.
+
+        A write that is released without them has reached every process that could vouch for a takeover of theirs.
+        """
+        membership, late = self.membership, self.in_sync.late
+        if not late or membership.doubted_at is None:
+            return {}
+        version = max(record.version for record in membership.possible) + 1
+        barred = {member: version for member in membership.bound if member.name in late}
+        self._context.barred |= barred
+        return barred
 
     def _relisted(self) -> None:
         now = self._context.clock.time()

@@ -112,11 +112,12 @@ class Standby:
             self._decline(sender, message)
 
     def _holdings(self, compare: peer.Compare) -> peer.Holdings:
-        copy = self._copy
+        copy, record = self._copy, self._copy.record
         return replace(
             catch_up.holdings(copy.table, copy.whole and not copy.early, compare),
             progress=copy.progress,
             removed=copy.removed,
+            barred=record is not None and record.version <= self._context.barred.get(record.primary, 0),
         )
 
     def _heard(self, message: peer.Lead | peer.Write) -> None:
@@ -148,6 +149,7 @@ class Standby:
         if self._seq != write.seq - 1:
             return False
         self._seq = write.seq
+        self._context.barred |= write.barred
         table = self._copy.table
         if write.lines or write.waits:
             self._copy.meet(write.lines or {}, write.waits)

@@ -41,7 +41,7 @@ class Streams:
         self._hurried: set[Member | None] = set()  # that were counted early, and still lack the archive
         self._complete = False  # the primary has inherited everything
 
-    def write(self, pieces: list[Piece], record: Record, deaf: bool, now: float) -> None:
+    def write(self, pieces: list[Piece], record: Record, deaf: bool, barred: dict[Member, int], now: float) -> None:
         context, table = self._context, self._table
         self.seq += 1
         if self._complete:
@@ -57,7 +57,7 @@ class Streams:
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock)
                 early = self.seq >= follower.early_seq and follower.stage != Stage.IN_STEP
                 sent = self._from_the_start(follower, pieces) if early else pieces if follower.fed else []
-                context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared, early))
+                context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared, early, barred))
 
     def _from_the_start(self, follower: Follower, pieces: list[Piece]) -> list[Piece]:
         """The first of these writes also releases those that are held, and any tokens that an ack has gathered."""
@@ -145,7 +145,7 @@ class Streams:
         if follower.stage != Stage.CALLING:
             return
         if sender != follower.member:
-            follower.member, follower.confirmed = sender, 0
+            follower.member, follower.confirmed, follower.joined_at = sender, 0, now
         follower.condition, follower.lost_at = join.condition, None
         self.heard_at = follower.heard_at = now
         self._begin_catch_up(follower, now)

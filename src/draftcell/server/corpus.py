@@ -42,6 +42,7 @@ class CorpusLoader:
 
     async def prepare(self, file: str | None) -> Callable[[], None]:
         """Returns what puts this file in use. Until that is called, nothing has changed."""
+        file = None if self._resources.disk_only else file
         async with self._one_at_a_time:
             resources, version = self._resources, file and _version(Path(file))
             corpus = resources.corpus if file else None

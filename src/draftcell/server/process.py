@@ -17,6 +17,7 @@ from draftcell.engine.batch_event import batch_event
 from draftcell.engine.runner import OnBatch
 from draftcell.errors import UserError
 from draftcell.history import History
+from draftcell.models.absent import NoVerifier
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import files_for_phones
 from draftcell.net.clock import RealClock
@@ -82,7 +83,9 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
         trial = TrialRecord(launch.data)
         held = await _take_holdings(site, trial, clock, stack, signals)
         node = start_node(site, clock, held, stack, batch_recorder(site, held.verifier))
-        texts = files_for_phones(site.model.name, held.verifier.text)  # before it has a cell to stall
+        disk_only = site.server.disk_only
+        # Before it has a cell to stall.
+        texts = {} if disk_only else files_for_phones(site.model.name, held.verifier.text)
         reloader = follow_files(site, node, held.store, phones, stack)
         checks = node.host_concerns
         node.host_concerns = lambda: (*checks(), *keeper.concerns())
@@ -91,16 +94,18 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
         await listen_for_peers(site, node.accept_peer, stack)
         await until_placed(node)
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
-        attach([phones], node.accept_phone, node.resources.loop, clock)
-        await phones.listen(node.resources.fleet)
-        await phones.publish(node.resources.fleet, texts)
-        reloader.open_directory()
+        if not disk_only:
+            attach([phones], node.accept_phone, node.resources.loop, clock)
+            await phones.listen(node.resources.fleet)
+            await phones.publish(node.resources.fleet, texts)
+            reloader.open_directory()
         crowding = follow_crowding([phones.pid], list, partial(setattr, node, "crowded"))
         stack.callback(asyncio.create_task(crowding).cancel)
         stack.callback(keeper.follow(site, held.store, reloader.reload).cancel)
         with listening_on(site.host):  # last, since whoever is told that it serves must find the phones' port open
             await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))
-        logger.info("%s: listening for phones at %s", launch.name, fleet.phone_url(site.server))
+        job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(site.server)}"
+        logger.info("%s: %s", launch.name, job)
         tune_interpreter()
         signals.catch(signal.SIGINT)
         await until_stopped(node, keeper.obey, signals)
@@ -134,7 +139,7 @@ async def _take_holdings(
     site: Site, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, signals: Signals
 ) -> Holdings:
     launch, fleet = site.launch, site.fleet
-    verifier = await trial.load_verifier(site.model, clock, launch.name)
+    verifier = NoVerifier() if site.server.disk_only else await trial.load_verifier(site.model, clock, launch.name)
     store = open_store(fleet.records)
     binding = Binding(store, fleet, launch.data)
     records = CellRecords(store, binding)
@@ -163,7 +168,8 @@ def start_node(
     launch, fleet, security = site.launch, site.fleet, site.security
     verifier, store, binding, records, disk, erasures = held
     headers = partial(security.credentials.headers, "peer", launch.name)
-    detours = {fleet.peer_url(s): fleet.url(launch.via[s.name]) for s in fleet.servers if s.name in launch.via}
+    urls = {server.name: fleet.peer_url(server) for server in fleet.servers}
+    detours = {urls.get(key) or fleet.url(key): fleet.url(address) for key, address in launch.via.items()}
     security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))
     network = Detour(security.networks[-1], detours)
     ports = clock, network, disk, erasures, records, verifier, security.credentials

@@ -72,7 +72,7 @@ def needs_restart(site: Site, fleet: Fleet) -> str:
     """The first key that a running server cannot change. The way to etcd may, but not which records are meant."""
     first, me = site.fleet, fleet.server(site.server.name) or site.server
     old, new = (("etcd", each.prefix) if each.etcd else each for each in (first.records, fleet.records))
-    own = (*PORTS, "verifier") if site.launch.listen else (*PORTS, "host", "verifier")
+    own = (*PORTS, "verifier", "disk_only", *(() if site.launch.listen else ["host"]))
     changed = {"records": old != new} | {key: getattr(me, key) != getattr(site.server, key) for key in own}
     changed |= {
         "model": fleet.model_of(me.name) != site.model,

@@ -21,7 +21,7 @@ class Launch:
     data: Path
     listen: str | None = None
     history: Path | None = None
-    via: dict[str, str] = field(default_factory=dict)  # peer's name to host:port
+    via: dict[str, str] = field(default_factory=dict)  # from a peer's name, or any host:port, to host:port
     workers: int | None = None
 
 
@@ -50,9 +50,9 @@ def check_site(launch: Launch, fleet: Fleet) -> ServerSettings:
         raise UserError(f"{launch.fleet_file}: servers: none is named {launch.name}; the names are {names}")
     if not fleet.records.etcd and Path(fleet.records.sqlite).resolve().is_relative_to(launch.data.resolve()):
         raise UserError(f"records.sqlite must lie outside the data folder {launch.data}, or the two are lost together")
-    if fleet.corpus:
+    if fleet.corpus and not server.disk_only:
         glance(fleet.corpus)
-    for path in fleet.publish.values():
+    for path in () if server.disk_only else fleet.publish.values():
         check_file(Path(path))
     check_addresses(fleet)
     host, security = launch.listen or server.host, Security(fleet)

@@ -45,8 +45,13 @@ def _fit(extras: dict[str, int], spare: int) -> dict[str, int]:
 
 
 def _leads_since(primary: Primary, moment: float) -> bool:
-    """A successor sends shares only after it has claimed the record and fenced this primary's writes."""
-    return primary.membership.unchallenged_since(moment) and primary.fresh_at > moment
+    """A successor sends shares only after it has claimed the record and fenced this primary's writes.
+
+    A site that is cut off has only the second to go by.
+    """
+    membership = primary.membership
+    unchallenged = membership.unchallenged_since(moment) or bool(membership.record.site and membership.trouble)
+    return unchallenged and primary.fresh_at > moment
 
 
 class ShareTable:

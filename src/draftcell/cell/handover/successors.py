@@ -85,7 +85,7 @@ class Successors:
         """Those that are healthy and in step, best first. One that was passed over goes behind the others."""
         before, self.listed, in_sync = {each.name: each for each in self.listed}, [], self._primary.in_sync
         self._delays.note(now, plight.delay_s)
-        for member in self._primary.membership.record.standbys:
+        for member in self._primary.membership.record.heirs:
             follower = in_sync.of(member)
             if follower is None or (said := follower.condition) is None:
                 continue

@@ -110,6 +110,12 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
 def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
     number, sessions, successors = cell.settings.id, service.scheduler.running, service.handover.successors.listed
     in_step, wanted = len(cell.status().standbys), cell.standbys_wanted
+    if (status := cell.status()).site_alone:
+        yield Concern(
+            "site", f"cell {number} is served by its site alone, so no other server could take it over", number
+        )
+    for name in (name for name in cell.settings.site if name not in (status.primary, *status.standbys)):
+        yield Concern("site", f"{name} is not in step, so cell {number} would stop if its backhaul were cut", number)
     if in_step < wanted:
         yield Concern("standbys", f"cell {number} has {in_step} of {wanted} standbys", number)
     rooms = [successor.condition.room for successor in successors]

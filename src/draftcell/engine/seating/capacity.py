@@ -57,10 +57,12 @@ def surviving(fleet: Fleet) -> float:
 
     Without lending only a standby can inherit, so a server that is no cell's home helps only those that it follows.
     """
-    servers, cells, homes = len(fleet.servers), len(fleet.cells), {cell.home for cell in fleet.cells}
+    servers, cells, homes = len(fleet.ring), len(fleet.cells), {cell.home for cell in fleet.cells}
     if fleet.lend:
         return 1.0 if servers > cells else (servers - 1) / cells
-    spared = all(not homes.issuperset(fleet.candidates(cell)[1 : 1 + fleet.standbys]) for cell in fleet.cells)
+    spared = all(
+        not homes.issuperset(fleet.candidates(cell)[len(cell.site) or 1 :][: fleet.standbys]) for cell in fleet.cells
+    )
     return 1.0 if servers > cells and spared else 1 / (max(cells // servers, 1) + 1)
 
 

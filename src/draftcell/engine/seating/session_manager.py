@@ -294,13 +294,16 @@ class SessionManager:
                     self._keep_seat(session, now)
                 else:
                     left_out.setdefault(session.head.phone, session.id)
-        if left_out or len(seats) > MAX_ADMITTED:
+        if left_out or len(seats) > MAX_ADMITTED or self._doubt.missing:
             seats.table.ask_first(partial(self._seat_holders, left_out))
         self._scheduler.placement.prefill.budget.refresh(now)  # before any new session is measured against it
         seats.review(now)
 
     def _seat_holders(self, left_out: dict[str, bytes], now: float) -> None:
-        """Sessions do not show which phones had left. So where not all fit, those that held shares come first."""
+        """Sessions do not show which phones had left. So where not all fit, those that held shares come first.
+
+        In doubt, a phone's session may be only on a missing server. It is admitted until it has been told to wait.
+        """
         seats, held = self._seats, self._seats.table.inherited
         gone = [seat for seat in seats.by_phone.values() if seat.phone not in held and seat.session is None]
         for phone, name in left_out.items():
@@ -309,6 +312,9 @@ class SessionManager:
                     self._free(gone.pop(), now)
                 if len(seats) < MAX_SEATS:
                     self._keep_seat(session, now)
+        for phone in held if self._doubt.missing else ():
+            if phone not in seats.by_phone and len(seats) < MAX_ADMITTED:
+                seats.reserve(phone, now).lost_at = now
         seats.return_shares(now)
 
     def _keep_seat(self, session: Session, now: float) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 from math import ceil
 from pathlib import Path
@@ -15,7 +15,8 @@ from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.lab.cluster.leads import Lead, find_leads
 from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, MODULE, Child, Children, Ports, own_cores
-from draftcell.lab.faults.relay import Route, Wiring
+from draftcell.lab.faults.relay import Route
+from draftcell.lab.faults.routes import STORE, paths
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.models.load import STAND_IN
 from draftcell.net.admin_client import AdminClient
@@ -24,6 +25,7 @@ from draftcell.settings import ControlSettings, RecordSettings, load_fleet, save
 
 RELAYED = {"partition", "mute", "deafen"}
 RIGGED = {"full_disk", "slow_disk", "hang_verifier", "clock_jump"}
+CUT = "backhaul_cut"
 ON_ETCD = {"etcd_down", "etcd_leader"}
 ETCD_MEMBERS = 3
 READY_WITHIN_S = 90.0
@@ -47,28 +49,22 @@ class Cluster:
         self.etcd: LocalEtcd | None = None
         self.paused: set[str] = set()
         # Real verifiers that share cores slow each other, just when a failover needs them most.
-        real, names = self.fleet.model.name != STAND_IN, [server.name for server in self.fleet.servers]
+        real, names = self.fleet.model.name != STAND_IN, self.fleet.ring
         self.cores = dict(zip(names, own_cores(len(names)), strict=True)) if real else {}
         self._ports = ports
         self._histories = histories
-        self._routes: list[Route] = []
+        self.routes: list[Route] = []
 
     def data(self, server: str) -> Path:
         return self.folder / server
 
-    async def start_relay(self, round_trip_ms: float) -> None:
-        fleet = self.fleet
-        groups = [set(fleet.candidates(cell)) for cell in fleet.cells]
-        self._routes = [
-            Route(next(self._ports), source.name, target.name, target.peer_port)
-            for source in fleet.servers
-            for target in fleet.servers
-            if source is not target and (fleet.lend or any({source.name, target.name} <= group for group in groups))
-        ]
+    async def start_relay(self, round_trip_ms: float, every_server: bool = True, cut: Iterable[str] = ()) -> None:
+        """It carries the links between servers, if `every_server`, and all that crosses the backhauls of `cut`."""
+        self.routes = [Route(next(self._ports), *path) for path in paths(self.fleet, round_trip_ms, every_server, cut)]
         plan = self.folder / "relay.json"
-        plan.write_bytes(msgspec.json.encode(Wiring(round_trip_ms, self._routes)))
+        plan.write_bytes(msgspec.json.encode(self.routes))
         self.relay = self.children.start("relay", *MODULE, "draftcell.lab.faults.relay", plan)
-        await self.relay.listening((LOOPBACK, self._routes[-1].port))
+        await self.relay.listening((LOOPBACK, self.routes[-1].port))
 
     async def start(self, *, rigged: bool = False, within_s: float = READY_WITHIN_S) -> None:
         """Return once every cell is served and has all its standbys."""
@@ -79,13 +75,12 @@ class Cluster:
                 self.shapers[cell.id] = self._start(f"shaper{cell.id}", *DRAFTCELL, "shaper", *options)
         program = (*MODULE, "draftcell.lab.cluster.rigged") if rigged else DRAFTCELL
         for name in (server.name for server in self.fleet.servers):
-            via = [f"--via={route.target}={LOOPBACK}:{route.port}" for route in self._routes if route.source == name]
-            self.servers[name] = self._start(name, *program, "serve", "--name", name, "--data", self.data(name), *via)
+            self.servers[name] = self._start(name, *program, "serve", "--name", name, "--data", self.data(name))
         for number, shaper in self.shapers.items():
             await shaper.listening((LOOPBACK, self.shaper_ports[number]))
         await self._ready(within_s)
         for server in self.fleet.servers:  # this port opens last
-            await self.servers[server.name].listening((LOOPBACK, server.port))
+            await self.servers[server.name].listening((LOOPBACK, server.admin_port))
 
     def start_phones(self, scenario: Path, phones: int, start_at: float, most_processes: int) -> list[Child]:
         parts = min(ceil(phones / PHONES_A_PROCESS), most_processes)
@@ -104,9 +99,9 @@ class Cluster:
 
     async def _ready(self, within_s: float) -> None:
         deadline = time.monotonic() + within_s
-        standbys = min(self.fleet.standbys, len(self.fleet.servers) - 1)
-        while sum(len(lead.status.standbys) >= standbys for lead in (await self.look()).values()) < len(
-            self.fleet.cells
+        wanted = {cell.id: self.fleet.standbys_of(cell) for cell in self.fleet.cells}
+        while sum(len(lead.status.standbys) >= wanted[cell] for cell, lead in (await self.look()).items()) < len(
+            wanted
         ):
             for server in self.servers.values():
                 if not server.running:
@@ -121,8 +116,12 @@ class Cluster:
 
     def _start(self, name: str, *command: object) -> Child:
         history = ("--history", self._histories / f"{name}.jsonl") if self._histories else ()
-        fleet = "--fleet", self.folder / FLEET_FILE
-        return self.children.start(name, *command, *fleet, *history, cores=self.cores.get(name, ()))
+        routes, fleet = [route for route in self.routes if route.source == name], self.folder / FLEET_FILE
+        via = [f"--via={LOOPBACK}:{each.target_port}={LOOPBACK}:{each.port}" for each in routes if each.target != STORE]
+        if etcd := tuple(self.fleet.url(f"{LOOPBACK}:{each.port}", "http") for each in routes if each.target == STORE):
+            fleet = self.folder / f"fleet-{name}.toml"
+            save_fleet(fleet, replace(self.fleet, records=replace(self.fleet.records, etcd=etcd)))
+        return self.children.start(name, *command, "--fleet", fleet, *history, *via, cores=self.cores.get(name, ()))
 
 
 @asynccontextmanager
@@ -149,7 +148,9 @@ async def cluster_for(
         cluster = Cluster(folder, children, ports, histories=folder)
         cluster.etcd = members
         await stack.enter_async_context(cluster.admin)
-        if kinds & RELAYED or scenario.station_round_trip_ms:
-            await cluster.start_relay(scenario.station_round_trip_ms)
-        await cluster.start(rigged=bool(kinds & RIGGED))
+        cuts = (fault.servers or range(scenario.servers) for fault in scenario.faults if fault.kind == CUT)
+        cut = {f"s{number}" for numbers in cuts for number in numbers}
+        if (every_server := bool(kinds & RELAYED or scenario.station_round_trip_ms)) or cut:
+            await cluster.start_relay(scenario.station_round_trip_ms, every_server, cut)
+        await cluster.start(rigged=bool(kinds & RIGGED or (cut and not members)))
         yield cluster

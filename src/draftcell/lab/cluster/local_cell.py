@@ -27,7 +27,12 @@ HUB_VERIFIER = {"max_batch": 256, "fixed_ms": 10.0}
 
 
 def prepare_fleet(
-    data: Path, model: str | None, policy: PolicyName | None, port: int | None, cells: int | None = None
+    data: Path,
+    model: str | None,
+    policy: PolicyName | None,
+    port: int | None,
+    cells: int | None = None,
+    site_disk: bool = False,
 ) -> Fleet:
     """The folder's own fleet file if it has one, changed only by the options given. Nothing is written yet."""
     path = data / FLEET_FILE
@@ -36,6 +41,8 @@ def prepare_fleet(
         hub, group = StationSpec(server=0, cells=tuple(range(cells))), replace(scenario.phones[0], cells=cells)
         verifier = replace(scenario.verifier, **HUB_VERIFIER)
         scenario = replace(scenario, stations=(hub,), phones=(group,), verifier=verifier)
+    if site_disk:
+        scenario = replace(scenario, stations=(replace(*scenario.stations or [StationSpec(server=0)], site_disk=True),))
     fresh = fleet_for(scenario, ControlSettings(), count(port or FIRST_PORT))
     if model is not None:
         fresh = replace(fresh, model=ModelSettings(name=str(Path(model).absolute()) if Path(model).is_dir() else model))
@@ -44,6 +51,8 @@ def prepare_fleet(
         raise UserError(f"{path}: its sessions belong to the model {fleet.model.name}, so choose another --data")
     if cells is not None and len(fleet.cells) != cells:
         raise UserError(f"{path}: its number of cells is {len(fleet.cells)}, so edit it or choose another --data")
+    if site_disk and not fleet.cells[0].site_disk:
+        raise UserError(f"{path}: its first cell has no site_disk, so edit it or choose another --data")
     if port is not None and fleet.servers[0].port != port:
         raise UserError(f"{path}: its first port is {fleet.servers[0].port}, so edit it or choose another --data")
     return replace(fleet, control=replace(fleet.control, policy=policy or fleet.control.policy))
@@ -96,7 +105,8 @@ async def _introduce(cluster: Cluster) -> None:
     print(f"The cell is up. Its logs are in {cluster.folder / 'logs'}, and Ctrl-C stops it.\n")
     for server in fleet.servers:
         role = "primary" if server is primary else "standby"
-        print(f"  {server.name}  {role}  {fleet.phone_url(server)}  pid {cluster.servers[server.name].process.pid}")
+        place = "site disk" if server.disk_only else f"{role}  {fleet.phone_url(server)}"
+        print(f"  {server.name}  {place}  pid {cluster.servers[server.name].process.pid}")
     steps = {
         "Ask a question": f"draftcell chat --fleet {path}",
         "Serve the OpenAI API": f"draftcell gateway --fleet {path}",

@@ -1,4 +1,5 @@
-"""The real `draftcell`, whose disk, verifier and clock can fail: `python -m draftcell.lab.cluster.rigged serve …`
+"""The real `draftcell`, whose disk, verifier, clock and SQLite store can fail:
+ `python -m draftcell.lab.cluster.rigged serve …`
 
 Each line on standard input lists the faults now in force. They are planted beneath the server's own code, at the
 write to a file, the verifier's wait and the system's time, so the product carries no switch for them.
@@ -19,6 +20,8 @@ from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.open_file import OpenFile
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.ports import Compaction
+from draftcell.records.sqlite import Worker
+from draftcell.records.store import TRY_FOR_S, StoreError
 
 SLOW_WRITE_S = 1.0
 JUMP_S = 3600
@@ -26,6 +29,7 @@ POLL_S = 0.01
 
 _in_force: set[str] = set()
 _write, _commit, _for_writer = OpenFile.write, CellFiles.commit, CellFiles.for_writer
+_ask = Worker.ask
 _time, _time_ns = time.time, time.time_ns
 
 
@@ -44,6 +48,13 @@ def _slow_commit(files: CellFiles, entries: list[bytes], compaction: Compaction 
 def _kept_from_writer(files: CellFiles, entries: list[bytes]) -> tuple[bytes, bytes] | None:
     """The writer process has no faults planted in it."""
     return None if _in_force & {"full_disk", "slow_disk"} else _for_writer(files, entries)
+
+
+async def _ask_unless_cut_off(worker: Worker, question: dict[str, object]) -> object:
+    if "backhaul_cut" in _in_force:
+        await asyncio.sleep(TRY_FOR_S)
+        raise StoreError("no answer in time")
+    return await _ask(worker, question)
 
 
 _stuck: list[Callable[[], object]] = []
@@ -83,6 +94,7 @@ if __name__ == "__main__":
     setattr(OpenFile, "write", _failing_write)  # noqa: B010
     setattr(CellFiles, "commit", _slow_commit)  # noqa: B010
     setattr(CellFiles, "for_writer", _kept_from_writer)  # noqa: B010
+    setattr(Worker, "ask", _ask_unless_cut_off)  # noqa: B010
     for name in ("submit", "forget"):
         setattr(HashVerifier, name, _hanging(getattr(HashVerifier, name)))
     time.time = lambda: _time() + _jump_s()

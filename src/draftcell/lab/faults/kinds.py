@@ -15,6 +15,7 @@ from contextlib import (
     contextmanager,
     suppress,
 )
+from functools import partial
 from pathlib import Path
 from typing import assert_never
 
@@ -22,10 +23,11 @@ import msgspec
 import psutil
 
 from draftcell.disk.writer import PROGRAM as WRITER
-from draftcell.lab.cluster.fleet import RIGGED, Cluster
+from draftcell.lab.cluster.fleet import CUT, RIGGED, Cluster
 from draftcell.lab.cluster.processes import Child
 from draftcell.lab.faults import records as fault_records
 from draftcell.lab.scenario.spec import Fault
+from draftcell.lab.scenario.struck import station_of
 
 DRAIN_WITHIN_S = 30.0
 BLOCK_BYTES = 4096
@@ -85,6 +87,8 @@ class Damage:
                 return _awaitable(self._on_the_air(fault, signal.SIGRTMIN + 2))
             case "partition" | "mute" | "deafen":
                 return _awaitable(self._holding(fault.kind, server, lambda _: self._tell_relay()))
+            case "backhaul_cut":
+                return _awaitable(self._cut_off(server))
             case "full_disk" | "slow_disk" | "hang_verifier" | "clock_jump":
                 return _awaitable(self._holding(fault.kind, server, lambda _: self._tell_rig(server)))
             case "etcd_down" | "etcd_leader":
@@ -140,16 +144,31 @@ class Damage:
         shaper = self._cluster.shapers[fault.cell]
         return self._holding(fault.kind, shaper.name, lambda on: shaper.process.send_signal(begin if on else end))
 
+    @contextmanager
+    def _cut_off(self, server: str) -> Iterator[None]:
+        def switch(name: str, on: bool) -> None:
+            self._tell_relay()
+            self._tell_rig(name)
+
+        with ExitStack() as held:
+            for name in station_of(self._cluster.fleet, server) & self._cluster.servers.keys():
+                held.enter_context(self._holding(CUT, name, partial(switch, name)))
+            yield
+
     def _tell_relay(self) -> None:
         held, names = self._held, list(self._cluster.servers)
         silent = {name for name in names if held["partition", name] or held["mute", name]}
         deaf = {name for name in names if held["partition", name] or held["deafen", name]}
         cut = [(source, target) for source in names for target in names if source in silent or target in deaf]
+        for station in (station_of(self._cluster.fleet, name) for name in names if held[CUT, name]):
+            crossing = (way for way in self._cluster.routes if (way.source in station) != (way.target in station))
+            cut += [ends for way in crossing for ends in ((way.source, way.target), (way.target, way.source))]
         if self._cluster.relay:
             self._cluster.relay.tell(msgspec.json.encode(cut))
 
     def _tell_rig(self, server: str) -> None:
-        self._cluster.servers[server].tell(msgspec.json.encode([kind for kind in RIGGED if self._held[kind, server]]))
+        in_force = [kind for kind in (*RIGGED, CUT) if self._held[kind, server]]
+        self._cluster.servers[server].tell(msgspec.json.encode(in_force))
 
 
 @asynccontextmanager

@@ -1,4 +1,4 @@
-"""The network between servers, for scenarios that delay or break it: `python -m draftcell.lab.faults.relay PLAN`.
+"""The network between stations, for scenarios that delay or break it: `python -m draftcell.lab.faults.relay PLAN`.
 
 Each line on standard input lists the directions that are now cut, as [from, to] pairs of names. A cut direction is
 silent. Nothing passes, not even a close, and when it heals the bytes come through late, as TCP would resend them.
@@ -29,16 +29,11 @@ class Route(Struct):
     source: str
     target: str
     target_port: int
-
-
-class Wiring(Struct):
-    round_trip_ms: float
-    routes: list[Route]
+    round_trip_ms: float = 0.0
 
 
 class Forwarder:
-    def __init__(self, round_trip_ms: float) -> None:
-        self._delay_s = round_trip_ms / 2000
+    def __init__(self) -> None:
         self._clock = RealClock()
         self._open: defaultdict[tuple[str, str], asyncio.Event] = defaultdict(_set_event)
 
@@ -58,13 +53,17 @@ class Forwarder:
                 await asyncio.sleep(SYN_EVERY_S)
             if not near_in.at_eof():
                 far_in, far_out = await asyncio.open_connection(LOOPBACK, route.target_port)
-                await asyncio.gather(
-                    self._pass(first, near_in, far_out, there), self._pass(b"", far_in, near_out, back)
-                )
+                carry = partial(self._pass, route.round_trip_ms / 2000)
+                await asyncio.gather(carry(first, near_in, far_out, there), carry(b"", far_in, near_out, back))
         near_out.close()
 
     async def _pass(
-        self, first: bytes, source: asyncio.StreamReader, sink: asyncio.StreamWriter, passable: asyncio.Event
+        self,
+        delay_s: float,
+        first: bytes,
+        source: asyncio.StreamReader,
+        sink: asyncio.StreamWriter,
+        passable: asyncio.Event,
     ) -> None:
         chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MOST_CHUNKS)
 
@@ -72,9 +71,9 @@ class Forwarder:
             with suppress(OSError):
                 data = first or await source.read(CHUNK_BYTES)
                 while data:
-                    await chunks.put((self._clock.time() + self._delay_s, data))
+                    await chunks.put((self._clock.time() + delay_s, data))
                     data = await source.read(CHUNK_BYTES)
-            await chunks.put((self._clock.time() + self._delay_s, b""))
+            await chunks.put((self._clock.time() + delay_s, b""))
 
         reading = asyncio.create_task(read())
         with suppress(OSError):
@@ -97,11 +96,9 @@ def _set_event() -> asyncio.Event:
     return event
 
 
-async def _run(plan: Wiring) -> None:
-    forwarder = Forwarder(plan.round_trip_ms)
-    servers = [
-        await asyncio.start_server(partial(forwarder.carry, route), LOOPBACK, route.port) for route in plan.routes
-    ]
+async def _run(routes: list[Route]) -> None:
+    forwarder = Forwarder()
+    servers = [await asyncio.start_server(partial(forwarder.carry, route), LOOPBACK, route.port) for route in routes]
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
         forwarder.cut(msgspec.json.decode(line, type=set[tuple[str, str]]))
     for server in servers:
@@ -110,4 +107,4 @@ async def _run(plan: Wiring) -> None:
 
 if __name__ == "__main__":
     prepare()
-    uvloop.run(_run(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Wiring)))
+    uvloop.run(_run(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=list[Route])))

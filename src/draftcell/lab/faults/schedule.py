@@ -73,7 +73,8 @@ class Faults:
         if not fault.servers:
             return dict.fromkeys(self._cluster.servers, await copy(fault.cell, fresh))
         cells = {name: cell.id for cell in fleet.cells for name in fleet.candidates(cell)}
-        return {name: await copy(cell, fresh) for name, cell in cells.items() if int(name[1:]) in fault.servers}
+        struck = [f"s{number}" for number in fault.servers]
+        return {name: await copy(cell, fresh) for name, cell in cells.items() if name in struck}
 
     async def _aim(self, faults: list[Fault]) -> tuple[dict[int, Lead], list[str | None]]:
         """If an earlier fault has left a role empty, wait a while for it to be filled."""
@@ -89,7 +90,7 @@ class Faults:
                     servers.append(lead.server if lead else None)
                 else:
                     standbys = [name for name in sorted(lead.status.standbys) if self._damage.spared(name)]
-                    standbys = [name for name in standbys if name not in servers]
+                    standbys = [name for name in standbys if name not in servers and name in self._cluster.fleet.ring]
                     servers.append(self._rng.choice(standbys) if standbys else None)
             aimed = all(server or fault.kind in WITHOUT_SERVER for fault, server in zip(faults, servers, strict=True))
             if aimed or self._clock.time() > deadline or self._over.is_set():

@@ -54,6 +54,7 @@ FaultKind = Literal[
     "kill",
     "pause",
     "partition",
+    "backhaul_cut",
     "wipe",
     "rollback",
     "power_cut",
@@ -158,6 +159,7 @@ class StationSpec(Table, frozen=True, kw_only=True):
     server: ServerNumber
     cells: tuple[CellId, ...] = ()  # whose home it is
     verifier: OwnVerifier = OwnVerifier()
+    site_disk: bool = False  # as in `CellSettings`, which says what it gains, why it is off, and when to turn it on
 
 
 class UplinkSpec(Table, frozen=True, kw_only=True):
@@ -418,11 +420,11 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
     port: Callable[[], int] = (ports or count(FIRST_PORT)).__next__
     verifier, uplink = scenario.verifier, scenario.uplink
     homes, own = scenario.homes, defaultdict(OwnVerifier, {each.server: each.verifier for each in scenario.stations})
+    disks = {station.server: f"s{station.server}-disk" for station in scenario.stations if station.site_disk}
+    servers = [ServerSettings(name=f"s{number}", verifier=own[number]) for number in range(scenario.servers)]
+    servers += [ServerSettings(name=name, disk_only=True) for name in disks.values()]
     return Fleet(
-        servers=tuple(
-            ServerSettings(name=f"s{number}", port=port(), peer_port=port(), admin_port=port(), verifier=own[number])
-            for number in range(scenario.servers)
-        ),
+        servers=tuple(replace(server, port=port(), peer_port=port(), admin_port=port()) for server in servers),
         cells=tuple(
             CellSettings(
                 id=cell,
@@ -431,6 +433,7 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
                 bytes_per_draft_token=uplink.bytes_per_draft_token,
                 packet_overhead_bytes=uplink.packet_overhead_bytes,
                 shaper=f"127.0.0.1:{port()}",
+                site_disk=disks.get(homes[cell]),
             )
             for cell in scenario.cells
         ),

@@ -1,8 +1,14 @@
-"""Which cells a fault of some servers strikes, for its event's `leads`."""
+"""What a fault of some servers strikes: the cells for its event's `leads`, and the rest of a station."""
 
 from collections.abc import Collection, Mapping
 
 from draftcell.settings import Fleet
+
+
+def station_of(fleet: Fleet, server: str) -> set[str]:
+    """All that stays together when its backhaul is cut: it, its site disk, and its cells' shapers and phones."""
+    cells = [cell for cell in fleet.cells if server in (cell.home, cell.site_disk)]
+    return {server}.union(*({*cell.site, f"shaper{cell.id}", f"phones{cell.id}"} for cell in cells))
 
 
 def cells_struck(
@@ -11,4 +17,5 @@ def cells_struck(
     """Those that they lead. A power cut also stops any cell that it leaves with one candidate, as acks need two."""
     left = set(up) - set(struck)
     stopped = {cell.id for cell in fleet.cells if kind == "power_cut" and len(left & set(fleet.candidates(cell))) < 2}
+    stopped |= {cell.id for cell in fleet.cells if kind == "backhaul_cut" and cell.home in struck}
     return sorted(stopped | {cell for cell, name in primaries.items() if name in struck})

@@ -13,7 +13,7 @@ from draftcell.enforcer.listener import ControlListener
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.lab.phones.lateness import SLOT_S, Lateness
-from draftcell.lab.shaper.preamble import Address, preamble_decoder
+from draftcell.lab.shaper.preamble import Address, parse_address, preamble_decoder
 from draftcell.lab.shaper.proxy import PhoneEnd
 from draftcell.lab.shaper.uplink import Pipe, Uplink
 from draftcell.net.wheel import Wheel
@@ -28,7 +28,8 @@ log = logging.getLogger(__name__)
 
 
 class Shaper:
-    def __init__(self, fleet: Fleet, cell: int, history: Path | None) -> None:
+    def __init__(self, fleet: Fleet, cell: int, history: Path | None, via: dict[str, str] | None = None) -> None:
+        self._via = {address: parse_address(other) for address, other in (via or {}).items()}
         self._listener = ControlListener(fleet, cell)
         self._cell = cell
         self._credentials = self._listener.security.credentials
@@ -71,7 +72,8 @@ class Shaper:
 
     def _take_servers(self, fleet: Fleet) -> None:
         """Only the servers' phone ports can be reached, so this is no open proxy."""
-        self._servers = {f"{server.host}:{server.port}": (server.host, server.port) for server in fleet.servers}
+        servers = {f"{server.host}:{server.port}": (server.host, server.port) for server in fleet.servers}
+        self._servers = {name: self._via.get(name, address) for name, address in servers.items()}
 
     def go_dark(self) -> None:
         """Cut every phone connection, and fail new ones until `restore`."""

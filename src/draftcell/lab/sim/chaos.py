@@ -7,6 +7,7 @@ In a quarter, a fleet whose engines are not deterministic meets a storm. Some ha
 Every seed has a history of `restores`.
 Three seeds in ten have a hub, whose workers also die and hang one by one.
 In a fifth, a fleet changes its model.
+In two fifths, a fleet has stations with a disk on site, whose backhaul is cut.
 """
 
 import logging
@@ -69,6 +70,7 @@ class Run(Struct, frozen=True):
     noticed: bool = False  # its cells have notices that keep changing, and some phones are staff's
     hub: bool = False  # one server has several cells, and all have workers
     switching: bool = False  # its model changes
+    sited: bool = False  # some of its stations have a site disk
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
@@ -102,6 +104,12 @@ HUB_RUNS = {
     Run(orderly=False, cached=True, hub=True): 0.08,
     None: 0.70,
 }
+SITED_RUNS = {
+    Run(orderly=False, wavering=True, sited=True): 0.25,
+    Run(orderly=False, cached=True, sited=True): 0.05,
+    Run(orderly=True, sited=True, policies=PROMISING): 0.10,
+    None: 0.60,
+}
 NOTICED_RUNS = {
     Run(orderly=True, noticed=True, policies=PROMISING): 0.03,
     Run(orderly=True, cached=True, noticed=True, policies=PROMISING): 0.05,
@@ -111,7 +119,7 @@ NOTICED_RUNS = {
     None: 0.85,
 }
 LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
-LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS}
+LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS, "sited": SITED_RUNS}
 
 FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
@@ -211,6 +219,10 @@ class Storm:
             scenario = replace(scenario, servers=rng.choice((8, 12, 20)), lend=True)
         if run.switching:
             scenario = replace(scenario, servers=max(scenario.servers, rng.choice((4, 5, 6))))
+        if run.sited:
+            homes = [cell for cell in scenario.cells if cell == scenario.phones[0].cell or rng.random() < 0.3]
+            scenario = replace(scenario, stations=tuple(StationSpec(server=home, site_disk=True) for home in homes))
+            self.say(f"site disks at {homes}")
         control = ControlSettings(policy=rng.choice(run.policies))
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")

@@ -43,6 +43,7 @@ class Cluster:
         self.start_s = self.world.now
         self.fleet = fleet
         self._staff: set[str] = set()
+        self._on_site: dict[tuple[int, int], Record] = {}  # by cell and the count of its stored versions
         self._handsets: dict[int, Handset] = {}
 
     @property
@@ -115,9 +116,19 @@ class Cluster:
         return self.world.now - began
 
     def record(self, cell: int) -> Record | None:
-        """The cell record as it was last written, even if the store has since lost it."""
+        """The cell record as it was last written, even if the store has since lost it, or a site's own."""
         versions = self.store.versions[cell]
-        return msgspec.json.decode(versions[-1], type=Record) if versions else None
+        stored = msgspec.json.decode(versions[-1], type=Record) if versions else None
+        if stored is None or not stored.site:
+            return stored
+        if (
+            (home := self.machines[stored.site[0]]).process.alive
+            and (held := home.node.cells.get(cell))
+            and held.service
+        ):
+            self._on_site[cell, len(versions)] = held.service.primary.membership.record
+        own = self._on_site.get((cell, len(versions)))
+        return own if own and own.epoch > stored.epoch else stored
 
     def primary(self, cell: int = 0) -> Machine:
         return self.members(cell)[0]
@@ -134,12 +145,12 @@ class Cluster:
         """Every cell is served, with all the standbys that it should have, by running processes, and none is late."""
         for cell in self.fleet.cells:
             record = self.record(cell.id)
-            if record is None or record.quorum or record.unmerged:
+            if record is None or record.quorum or record.unmerged or record.site != cell.site:
                 return False
             if self.store.values.get(cell.id) != self.store.versions[cell.id][-1]:
                 return False
             live = [each.member_for(cell.id) for each in self.members(cell.id) if each.process_for(cell.id).alive]
-            if live != list(record.members) or len(live) <= self.fleet.standbys or not self.serving(cell.id):
+            if live != list(record.members) or len(live) <= self.fleet.standbys_of(cell) or not self.serving(cell.id):
                 return False
             service = self.primary(cell.id).node.cells[cell.id].service
             if service is None or any(name in service.primary.in_sync.late for name in record.names):

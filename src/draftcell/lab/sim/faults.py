@@ -17,7 +17,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.lab.check.events import KILLS, KILLS_ALL
 from draftcell.lab.scenario.spec import Fault
-from draftcell.lab.scenario.struck import cells_struck
+from draftcell.lab.scenario.struck import cells_struck, station_of
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
@@ -75,11 +75,12 @@ class Faults:
             if fault.servers:
                 machines = [cluster.machines[f"s{number}"] for number in fault.servers]
             else:
-                machines = [cluster.members(fault.cell)[fault.target == "standby"]]
+                members = [each for each in cluster.members(fault.cell) if each.name in cluster.fleet.ring]
+                machines = [members[fault.target == "standby"]]
             paused = machines if fault.kind == "pause" else []
             self._paused.update(paused)
             kind = fault.kind
-            undo = self._inject_into(kind, machines) if fault.servers else self.inject(kind, machines[0], fault.cell)
+            undo = self.inject_into(kind, machines) if fault.servers else self.inject(kind, machines[0], fault.cell)
             self._unrepaired.append(repair := _together([undo, *(partial(self._unpause, each) for each in paused)]))
             self._world.after(fault.for_s, partial(self._repair, repair))
 
@@ -123,7 +124,7 @@ class Faults:
             undo = self._hold_down(self._servers() if kind in KILLS_ALL else [machine])
         return _together([repaired, undo])
 
-    def _inject_into(self, kind: str, machines: list[Machine]) -> Repair:
+    def inject_into(self, kind: str, machines: list[Machine]) -> Repair:
         """One fault of exactly these servers."""
         cluster, names = self._cluster, [machine.name for machine in machines]
         primaries = {cell.id: cluster.primary(cell.id).name for cell in cluster.fleet.cells}
@@ -281,6 +282,13 @@ class Faults:
     def partition(self, machine: Machine) -> Repair:
         return _together([self.mute(machine), self.deafen(machine)])
 
+    def backhaul_cut(self, machine: Machine) -> Repair:
+        cluster = self._cluster
+        inside = station_of(cluster.fleet, machine.name)
+        hosts = [*cluster.machines, *(f"{part}{cell}" for cell in cluster.stations for part in ("shaper", "phones"))]
+        paths = [(one, other) for one in hosts for other in hosts if (one in inside) != (other in inside)]
+        return _together([self.cut(paths), *(cluster.store.sever(name) for name in hosts if name in inside)])
+
     def lossy(self, machine: Machine, loss: float = 0.3) -> Repair:
         """Its links to other servers and to shapers lose packets."""
         losses = self._cluster.backhaul.losses
@@ -433,12 +441,14 @@ class Faults:
 def _edited(fleet: Fleet, rng: random.Random) -> Fleet:
     """Perhaps a new server, and then another order, number of standbys and home for one cell."""
     servers, cells = list(fleet.servers), list(fleet.cells)
-    if rng.random() < 0.3 and (number := len(servers)) < MOST_SERVERS:
+    if rng.random() < 0.3 and (number := len(fleet.ring)) < MOST_SERVERS:
         port = ADDED_PORTS_FROM + 3 * number
         servers.append(ServerSettings(name=f"s{number}", port=port, peer_port=port + 1, admin_port=port + 2))
     rng.shuffle(servers)
-    cells[0] = replace(cells[0], home=rng.choice(servers).name)
-    return replace(fleet, servers=tuple(servers), cells=tuple(cells), standbys=min(rng.randint(1, 3), len(servers) - 1))
+    ring = [server.name for server in servers if not server.disk_only]
+    disk = f"{(home := rng.choice(ring))}-disk"
+    cells[0] = replace(cells[0], home=home, site_disk=disk if fleet.server(disk) else None)
+    return replace(fleet, servers=tuple(servers), cells=tuple(cells), standbys=min(rng.randint(1, 3), len(ring) - 1))
 
 
 def _try_to_recover(node: Node, cell: int, without: tuple[str, ...]) -> None:

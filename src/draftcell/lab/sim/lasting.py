@@ -93,7 +93,7 @@ class Lasting:
 
 def draw_lasting(trial: Trial, rng: random.Random, within_s: float, say: Callable[[str], object]) -> Lasting | None:
     """For half the storms whose fleet has a server to spare."""
-    if len(trial.machines) < 3 or rng.random() < 0.5:
+    if len(trial.fleet.ring) < 3 or rng.random() < 0.5:
         return None
     members = trial.members(rng.choice(trial.scenario.cells))
     lasting = Lasting(trial, rng.choice((*AILMENTS, *ABSENCES)), rng.choice((members[0], *members)), say)

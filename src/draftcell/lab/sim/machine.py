@@ -19,6 +19,7 @@ from draftcell.lab.sim.records import RecordClient, RecordStore
 from draftcell.lab.sim.verifier import Accelerator, Waver
 from draftcell.lab.sim.workers import Nodes, Worker
 from draftcell.lab.sim.world import Process, World
+from draftcell.models.absent import NoVerifier
 from draftcell.models.base import Job, Verified
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.protocol.access import Grant
@@ -28,6 +29,8 @@ from draftcell.server.crowding import EVERY_S
 from draftcell.server.station.plan import plan_workers
 from draftcell.settings import Fleet, ServerSettings
 from draftcell.verifier.packing import untagged
+
+DISKS_FROM = 1000  # site disks' numbers, which no scenario's servers reach
 
 
 class Hardware(Struct, frozen=True, kw_only=True):
@@ -63,7 +66,7 @@ class Machine:
         self, settings: ServerSettings, hardware: Hardware, backhaul: Backhaul, store: RecordStore, record: Recorder
     ) -> None:
         self.name = settings.name
-        self.number = int(settings.name.removeprefix("s"))
+        self.number = int(settings.name.removeprefix("s").partition("-")[0]) + DISKS_FROM * settings.disk_only
         self.host = Host(backhaul.world, self.name)
         self.folder = Folder(backhaul.world, hardware.sync_s)
         self.process = Process(backhaul.world)
@@ -102,7 +105,8 @@ class Machine:
         self.station = None
         if workers.count == 1:
             ports = process, network, self.folder, self.folder, RecordClient(self._store, self.name, process)
-            self.node = Node(self.name, self.member.start, fleet, *ports, self.verifier, Names(self.staff))
+            verifier = NoVerifier() if self._settings.disk_only else self.verifier
+            self.node = Node(self.name, self.member.start, fleet, *ports, verifier, Names(self.staff))
         else:
             self.station = Nodes(workers, process, self.verifier, self.folder, network)
             self.node, self.station.fleet = cast("Node", self.station), fleet

@@ -28,6 +28,7 @@ class RecordStore:
         self.vagueness = 0.0  # the chance that a call times out, though a swap may land all the same
         self.tampered = False  # a record has been lost or rolled back
         self.era = 0  # counts the times that every connection to it was broken
+        self.severed: Counter[str] = Counter()  # likewise, for one server's
         self.restored_in = 0  # the era that the last restore began
         self.forgotten: set[bytes] = set()  # the erasures that a restore has ever taken from it
         self.puts: Counter[int] = Counter()
@@ -39,13 +40,18 @@ class RecordStore:
         self.outages[name] += 1
         return partial(self.outages.subtract, [name])
 
+    def sever(self, name: str) -> Callable[[], object]:
+        """That server's connections break, so it cannot tell afterwards whether the store was restored."""
+        self.severed[name] += 1
+        return self.cut_off(name)
+
     def stop(self) -> Callable[[], object]:
         """Every member is killed, so nobody can tell afterwards whether it was restored."""
         self.era += 1
         return self.cut_off(None)
 
-    def reading(self, cell: int) -> Reading:
-        return Reading(self.values.get(cell), str(self.era), self.puts[cell])
+    def reading(self, cell: int, name: str = "") -> Reading:
+        return Reading(self.values.get(cell), f"{self.era} {self.severed[name]}", self.puts[cell])
 
     def erasures(self, parts: list[int]) -> StoredErasures:
         listed = (erasure for erasure in unpack(self.values.get(ERASURES, b"")) if erasure[0] in parts)
@@ -60,7 +66,7 @@ class RecordStore:
     def swap(self, cell: int, old: Reading | bytes | None, new: bytes) -> bool:
         """A swap that was sent before a break may still land after it, unless the store was restored."""
         if isinstance(old, Reading):
-            if old != self.reading(cell)._replace(era=old.era) or int(old.era) < self.restored_in:
+            if old != self.reading(cell)._replace(era=old.era) or int(old.era.split()[0]) < self.restored_in:
                 return False
         elif old != self.values.get(cell):
             return False
@@ -104,7 +110,9 @@ class RecordClient:
         store.reads += 1
 
         def serve() -> Callable[[], object]:
-            return partial(done, store.reading(cell)._replace(erasure_sums=store.values.get(ERASURE_SUMS, b"")))
+            return partial(
+                done, store.reading(cell, self._name)._replace(erasure_sums=store.values.get(ERASURE_SUMS, b""))
+            )
 
         self._call(serve, failed)
 
@@ -131,7 +139,7 @@ class RecordClient:
         store.swaps += 1
 
         def serve() -> Callable[[], object]:
-            return partial(done, old.era == store.reading(cell).era and store.swap(cell, old, new))
+            return partial(done, old.era == store.reading(cell, self._name).era and store.swap(cell, old, new))
 
         if not self._call(serve, failed) and self._rng.random() < 0.6:
             landing_s = self._rng.choice((self._delay_s(), self._rng.uniform(0, LATEST_LANDING_S)))

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
-from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, UplinkSpec, VerifierSpec
+from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, StationSpec, UplinkSpec, VerifierSpec
 from draftcell.lab.sim import operations
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.disk import Contents
@@ -59,6 +59,7 @@ def draw_fleet(rng: random.Random, seed: int) -> WaveringTrial:
         verifier=VerifierSpec(max_batch=8, fixed_ms=40),
         uplink=UplinkSpec(capacity_mbit_s=40),
         phones=(absent,),
+        stations=(StationSpec(server=0, site_disk=True),) * (random.Random(f"site/{seed}").random() < 0.2),
     )
     hardware = Hardware(launch_s=0.1, clock_error=rng.choice((0, 0.05)), clock_offset_s=rng.choice((0, 100_000)))
     return WaveringTrial(scenario, ControlSettings(), hardware, seed)

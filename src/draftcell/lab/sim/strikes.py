@@ -30,7 +30,8 @@ OF_RECORDS = ("etcd_down", "cut_from_records", "vague_records", "late_and_listed
 OF_THE_RADIO = ("dead_air", "new_address")
 BY_HAND = ("move", "edit_fleet", "remove_cell", "retire", "erase")
 KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *LATE, *AILMENTS, *SLOWNESS, *OF_RECORDS, *OF_THE_RADIO, *BY_HAND)
-CAST_DOUBT = (*OF_RECORDS, "etcd_leader", "isolate")  # a process stops following the store
+OF_A_SITE = ("backhaul_cut", "site_outage")  # only for a fleet that has one
+CAST_DOUBT = (*OF_RECORDS, "etcd_leader", "isolate", "backhaul_cut")  # a process stops following the store
 HIDES = ("pause", "partition", "isolate", "kill")  # a good copy, while the bad ones come back
 OUTLASTS_RETENTION = ("pause", "partition", "split", "kill", "etcd_down", "remove_cell", "retire")
 LONGEST_FAULT_S = 25.0
@@ -56,6 +57,7 @@ class Strikes:
         self._repairs: dict[int, tuple[str, Repair]] = {}
         self._raging = False
         self._of_workers = OF_A_WORKER * bool(trial.hardware.workers)
+        self._sites = [(cell.home, cell.site_disk) for cell in trial.fleet.cells if cell.site_disk]
         # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
         phones = pairwise(draw_phones(trial.scenario))
         self._movers = [spec.phone for before, spec in phones if before.cell == spec.cell]
@@ -66,6 +68,7 @@ class Strikes:
         cached = trial.scenario.verifier.prefill_token_ms > 0
         kinds = [kind for kind in ONE_AT_A_TIME if not (cached and kind in EMPTY_EVERY_CACHE)]
         kinds += self._of_workers * (len(kinds) // 2)
+        kinds += ["backhaul_cut"] * len(kinds) * bool(self._sites)
         for _ in range(2):
             kind, for_s = rng.choice(kinds), rng.uniform(0.1, 4) + RESUME_WITHIN_S * (rng.random() < 0.3)
             self._strike(kind, for_s)
@@ -85,12 +88,13 @@ class Strikes:
         kinds, struck = rng.sample(KINDS, rng.randint(2, 9)), self._counts.copy()
         kinds += rng.sample((*FORGETFUL, "late_and_listed"), rng.choice((0, 0, 1, 3)))
         kinds += self._of_workers * 2
+        kinds += rng.choices(OF_A_SITE, (3, 1), k=rng.randint(1, 4)) if self._sites else ()
         gap_s, for_s = rng.choice((0.2, 0.6, 1.5)), rng.uniform(5, 20)
         lasting, self._raging = draw_lasting(trial, rng, for_s, self._say), True
         end_s = trial.now_s + for_s
         while trial.now_s < end_s:
             kind = rng.choice(kinds)
-            self._strike(kind, rng.choice((0.3, 1.5, 5, *[LONG_CUT_S] * (kind in LATE))) * rng.random())
+            self._strike(kind, rng.choice((0.3, 1.5, 5, *[LONG_CUT_S] * (kind in (*LATE, *OF_A_SITE)))) * rng.random())
             self._pause(gap_s)
         if trial.fleet.retention_s < LONGEST_FAULT_S and rng.random() < 0.3:
             for_s = rng.uniform(trial.fleet.retention_s, LONGEST_FAULT_S)
@@ -143,6 +147,8 @@ class Strikes:
         cell = rng.choice(trial.scenario.cells) if cell is None else cell
         members, machines = trial.members(cell), list(trial.machines.values())
         machine = machine or rng.choice((members[0], rng.choice(members), rng.choice(machines)))
+        if kind in OF_A_SITE:
+            machine = trial.machines[rng.choice(self._sites)[0]]
         self._counts[kind] += 1
         if kind == "move":
             self._move(cell)
@@ -168,6 +174,9 @@ class Strikes:
             for each in rng.sample(list(trial.machines.values()), len(trial.machines)):
                 self._spoil(each, rng.choice(OF_A_DISK))
             return repair
+        if kind in OF_A_SITE:
+            site = [machine, trial.machines[dict(self._sites)[machine.name]]]
+            return faults.inject_into(*(("power_loss", site) if kind == "site_outage" else (kind, [machine])))
         if kind == "remove_cell":
             return operations.remove_cell(trial, cell)
         if kind == "retire":
@@ -192,6 +201,11 @@ class Strikes:
                 trial.world.after(rng.uniform(0, for_s), partial(self._move, rng.choice(trial.scenario.cells)))
         if kind in ("split", "isolate", "partition") and rng.random() < 0.15:  # the store forgets who went on
             self._later(for_s * rng.random(), "restore_records", 0.1, cell)
+        if kind == "backhaul_cut":  # the two must then begin a term by themselves, perhaps on old disks
+            for _ in range(rng.choice((0, 1, 1, 2))):
+                then = rng.choice(("site_outage", "restore_records", "kill", *OF_A_DISK))
+                machine = trial.machines[rng.choice(rng.choice(self._sites))]
+                self._later(for_s * rng.random(), then, rng.random(), cell, machine)
         if kind == "late_and_listed" and rng.random() < 0.5:  # some tokens are then on two disks only
             self._later(for_s * rng.random(), rng.choice(OF_A_DISK), rng.random(), cell)
         if kind in FORGETFUL and rng.random() < 0.3:  # no running process can make up for the loss
@@ -199,12 +213,12 @@ class Strikes:
         if kind in (*OF_A_DISK, "one_good_disk") and rng.random() < 0.5:
             self._later(for_s + trial.hardware.launch_s * rng.choice((0, 1.1)), "hide", rng.uniform(1, 5), cell)
 
-    def _later(self, after_s: float, kind: str, for_s: float, cell: int) -> None:
+    def _later(self, after_s: float, kind: str, for_s: float, cell: int, machine: Machine | None = None) -> None:
         def strike() -> None:
             if not self._raging:
                 return
             if kind != "hide":
-                self._strike(kind, for_s, cell)
+                self._strike(kind, for_s, cell, machine)
                 return
             machines = list(self._trial.machines.values())
             last = [each for each in machines if cell in self._custody.needed(each, {})]

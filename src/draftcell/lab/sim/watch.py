@@ -6,6 +6,7 @@
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
   In a cell that is in doubt, they may lack what only the missing server's disk has.
   One that says that it has yet to get the archive may lack what was shown before it was listed.
+  Where the record names a site, one of its two servers has each token, and if both do, no other need.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
 
@@ -16,6 +17,7 @@ from functools import cache, lru_cache, partial
 from itertools import product
 
 import msgspec
+from msgspec.structs import replace
 
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import logged, outranks
@@ -127,11 +129,24 @@ class Watch:
         on_disk, ever = self._disk(machine, cell), self._ever_synced[cell][machine.name]
         _extend(on_disk, pieces := archived + logged(bodies, Piece))
         self._served.synced(machine, cell)
-        if not logged(bodies[:1], Standing)[0].whole:
+        standing, known = logged(bodies[:1], Standing)[0], self._records.get(cell)
+        if (
+            (record := standing.record)
+            and known
+            and record.site
+            and record.epoch > known.epoch
+            and self._own(machine, record)
+        ):
+            self._recorded(cell, msgspec.json.encode(replace(record, quorum=len(record.members))))  # like a recovery's
+        if not standing.whole:
             machine.folder.archive(cell).memory = Memory()
         for piece in pieces:
             if (length := on_disk.get(piece.session, -1)) > ever.get(piece.session, -1):
                 ever[piece.session] = length
+
+    def _own(self, machine: Machine, record: Record) -> bool:
+        """That server leads by this record, which the store has never held."""
+        return record.primary in (node.me for node in machine.nodes)
 
     def _disk(self, machine: Machine, cell: int) -> Lengths:
         if (lengths := self._on_disk.get((cell, machine.process))) is None:
@@ -218,7 +233,10 @@ class Watch:
 
     def _recorded(self, cell: int, value: bytes) -> None:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
-        if before is not None and record.epoch < before.epoch and not self._cluster.store.tampered:
+        if before is not None and record.epoch < before.epoch and before.site and before.quorum:
+            if before.primary in self._running():
+                return  # the store has yet to hear of the site's own term
+        elif before is not None and record.epoch < before.epoch and not self._cluster.store.tampered:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
         if self._cluster.store.tampered and self._forgotten(cell, record):
             del self._leaders[cell, record.epoch]
@@ -292,6 +310,9 @@ class Watch:
             return record.skips and self._ever_synced[cell][member.name].get(session, -1) < length
 
         short = [member for member in record.members if lacks(member)]
+        on_site = [member for member in record.on_site if member not in short]
+        if record.site and len(on_site) != 1:
+            return "" if on_site else " and ".join(record.site)
         if short and record.skips and record.reserve is not None and lacks(record.reserve):
             short.append(record.reserve)
         return " and ".join(member.name for member in short) if len(short) > record.skips else ""

@@ -39,6 +39,8 @@ HELP = {
     "standbys": "Standbys in step with this primary.",
     "standbys_wanted": "Standbys that the cell should have.",
     "sessions": "Sessions stored, finished or not.",
+    "site_disk_in_step": "The cell's site disk has every write, so the cell would ride out a cut of its backhaul.",
+    "site_alone": "Only the site disk is in step, as when the backhaul is cut.",
     "missing_server": "The cell went on without this server, and is in doubt until it returns or is given up.",
     "sessions_in_doubt": "Sessions whose phones are being told to wait for the missing server.",
     "doubt_left_seconds": "Of service, until a cell in doubt serves phones that cannot vouch.",
@@ -140,6 +142,9 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
         yield "standbys", labels, len(status.standbys)
         yield "standbys_wanted", labels, cell.standbys_wanted
         yield "sessions_in_doubt", labels, status.waiting_sessions
+    if status.role == "primary" and cell.settings.site_disk:
+        yield "site_disk_in_step", labels, status.site_disk in status.standbys
+        yield "site_alone", labels, status.site_alone
     for name in status.missing:
         yield "missing_server", labels | {"missing": name}, 1
 

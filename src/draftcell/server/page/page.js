@@ -168,7 +168,8 @@ function showServers({ servers, primary }) {
     servers.map((server) => {
       const { name, up, view, standing } = server;
       const silent = unseen(server) ? "standby*" : "no answer";
-      const role = up ? (standing?.role ?? "spare") + (view.status.draining ? ", draining" : "") : silent;
+      const disk = standing?.site_disk === name ? "site disk, " : "";
+      const role = up ? disk + (standing?.role ?? "spare") + (view.status.draining ? ", draining" : "") : silent;
       const made = row(name, role, figure(standing?.epoch), figure(standing?.sessions));
       made.className = standing?.role === "primary" ? "leading" : role === "no answer" ? "down" : "";
       return made;

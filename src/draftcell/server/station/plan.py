@@ -6,6 +6,7 @@ from contextlib import suppress
 from math import ceil
 from pathlib import Path
 
+from draftcell.errors import UserError
 from draftcell.protocol.workers import MOST_WORKERS, ONE, Workers
 from draftcell.settings import Fleet
 
@@ -17,6 +18,10 @@ WORKERS_A_FRONT = 3
 def plan_workers(fleet: Fleet, name: str, cores: int, asked: int | None = None) -> Workers:
     """One for each cell of the largest hub that it may have to carry, as far as its cores and its verifier go."""
     model = fleet.model_of(name)
+    if name not in fleet.ring:
+        if (asked or 1) > 1:
+            raise UserError("--workers: a server with disk_only runs as one process")
+        return ONE
     held = [cell for cell in fleet.cells if name in fleet.candidates(cell)]
     held.sort(key=lambda cell: fleet.candidates(cell).index(name))  # so each home's cells go to different workers
     largest = max(Counter(cell.home for cell in held).values(), default=1)
