@@ -55,7 +55,7 @@ def write_site(
 def _spread(scenario: Scenario, hosts: Sequence[str]) -> dict[int, str]:
     """Each cell's host, so that all have about as many phones. A station that is cut off takes the last for itself."""
     phones, homes, loads, chosen = scenario.phone_counts, scenario.homes, dict.fromkeys(hosts, 0), {}
-    cut = {server for fault in scenario.faults if str(fault.kind) == "backhaul_cut" for server in fault.servers or ()}
+    cut = {server for fault in scenario.faults if fault.kind == "backhaul_cut" for server in fault.servers or ()}
     own = {server: loads.popitem()[0] for server in sorted(cut)[: len(loads) - 1]}
     for cell in sorted(scenario.cells, key=lambda cell: -ceil(phones[cell] / PHONES_A_PROCESS)):
         if (host := own.get(homes[cell])) is None:
