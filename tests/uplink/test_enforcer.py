@@ -250,6 +250,18 @@ def test_a_reload_takes_a_new_capacity_and_refuses_a_new_address(tmp_path):
         until(lambda: b"rate 2Mbit" in subprocess.run(show, capture_output=True, check=False).stdout)
 
 
+def test_it_follows_apply(tmp_path):
+    with station(0), closing(Children(tmp_path / "logs")) as children:
+        fleet = RealFleet(tmp_path, children, None)
+        fleet.write(Fleet(servers=SERVERS, cells=CELLS))
+        fleet.run("apply")
+        start_enforcer(fleet)
+        (desk := tmp_path / "desk.toml").write_text(fleet.file.read_text().replace("mbit_s = 1", "mbit_s = 2"))
+        fleet.run("apply", file=desk)
+        show = ["tc", "class", "show", "dev", "dcell0"]
+        until(lambda: b"rate 2Mbit" in subprocess.run(show, capture_output=True, check=False).stdout)
+
+
 def test_a_rider_is_served_beside_a_flood_through_restarts_of_the_enforcer_and_the_primary(tmp_path):
     (secret := tmp_path / "secret").write_text(secrets.token_urlsafe(32))
     settings = {"servers": SERVERS, "cells": CELLS, "secret_file": str(secret), "plaintext": True}

@@ -4,10 +4,12 @@ import asyncio
 from pathlib import Path
 
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile
+from draftcell.editions import edition
+from draftcell.editions.shelf import kept_edition
 from draftcell.errors import UserError
 from draftcell.records.client import open_registry
 from draftcell.records.lineage import Lineage, read_stamp
-from draftcell.settings import Fleet, load_fleet
+from draftcell.settings import Fleet
 
 
 def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
@@ -26,7 +28,8 @@ def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
     stamp = read_stamp(data)
     if stamp is None:
         raise UserError(f"{data}: no server has used this as its data folder")
-    lineage = asyncio.run(_adopt(load_fleet(fleet), stamp.lineage))
+    file = edition.FleetFile(fleet)
+    lineage = asyncio.run(_adopt(file.fleet(kept_edition(data) or edition.Edition(file.shared)), stamp.lineage))
     print(f"the records of fleet {lineage.fleet} are now in {lineage.store}")
 
 

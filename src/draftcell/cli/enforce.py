@@ -8,7 +8,8 @@ from pathlib import Path
 
 import uvloop
 
-from draftcell.editions.current import fleet_in_force
+from draftcell.editions.current import fleet_in_force, on_each_edition
+from draftcell.editions.edition import FleetFile
 from draftcell.enforcer.gateway import Gateway
 from draftcell.enforcer.listener import ControlListener, shaped_cell
 from draftcell.errors import UserError
@@ -23,7 +24,7 @@ def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = Non
     """Hold a cell's real phones to their uplink shares with `tc`, on the Linux gateway that they enter by.
 
     It needs CAP_NET_ADMIN, and removes its rules when it stops.
-    SIGHUP reads the servers, the capacity, secrets and certificates again.
+    It follows `draftcell apply`. SIGHUP reads the secrets and certificates again.
 
     Example: `draftcell enforce --fleet fleet.toml --cell 0 --device wlan0`
 
@@ -43,14 +44,14 @@ def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = Non
 
 
 async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
-    listener = ControlListener(fleet := await fleet_in_force(path), cell)
+    listener = ControlListener(fleet := await fleet_in_force(path, trusting=True), cell)
     gateway = Gateway(listener.settings, device, _phone_ports(fleet, listener.settings))
 
     async def reload_at(hangup: asyncio.Event) -> None:
         while await hangup.wait():
             hangup.clear()
             try:
-                fleet = await fleet_in_force(path)
+                fleet = await fleet_in_force(path, trusting=True)
                 settings = shaped_cell(fleet, cell)
                 if settings.shaper != listener.settings.shaper:
                     raise UserError(f"shaper: it is now {settings.shaper}, so start this process again")
@@ -67,6 +68,8 @@ async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
             log.info("cell %d shapes %s, and takes shares on %s", cell, device, listener.settings.shaper)
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in (gateway.follow(), gateway.watch(), reload_at(hangup))]
+                if FleetFile(path).applied:
+                    tasks.append(group.create_task(on_each_edition(fleet.records, hangup.set)))
                 await stop.wait()
                 for task in tasks:
                     task.cancel()

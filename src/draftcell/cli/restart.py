@@ -176,7 +176,8 @@ class Roll:
                 raise StoppedError(some(troubles))
             if now > said_at + SAY_EVERY_S:
                 said_at = now
-                self._say(f"waiting: {some(troubles or away)}")
+                first, *others = troubles or away
+                self._say(f"waiting: {first}" + f", and {len(others)} more" * bool(others))
             await asyncio.sleep(LOOK_EVERY_S)
             await self._look()
 

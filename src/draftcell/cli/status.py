@@ -41,9 +41,11 @@ def status(
     timeout_s
         How long each server has to answer.
     """
-    settings = current_fleet(fleet)
+    settings = current_fleet(fleet, trusting=True)
     excused = {named_server(settings, name).name for name in without or []}
     seen = asyncio.run(_look(settings, timeout_s))
+    if not settings.edition and any(server.edition for server in seen.servers):
+        seen = asyncio.run(_look(current_fleet(fleet), timeout_s))
     if json:
         print(msgspec.json.format(msgspec.json.encode(seen)).decode())
     else:

@@ -2,14 +2,16 @@
 
 import asyncio
 import sys
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from draftcell.editions.edition import Edition, FleetFile
-from draftcell.editions.shelf import Shelf
+from draftcell.editions.shelf import LOOK_EVERY_S, Shelf
 from draftcell.errors import UserError
 from draftcell.records.client import opened
-from draftcell.records.store import StoreError
-from draftcell.settings import Fleet
+from draftcell.records.store import EDITION, StoreError
+from draftcell.settings import Fleet, RecordSettings
 
 
 async def stored_edition(file: FleetFile) -> Edition:
@@ -24,19 +26,30 @@ async def stored_edition(file: FleetFile) -> Edition:
     return found.edition
 
 
-async def fleet_in_force(path: Path) -> Fleet:
-    """A file that has been applied may since have been edited, or overtaken by another operator's."""
+async def fleet_in_force(path: Path, trusting: bool = False) -> Fleet:
+    """A file may have been edited, or overtaken by another. `trusting` takes one that was never applied as it is."""
     file = FleetFile(path)
-    if file.base or not file.shared:
+    if file.applied or not trusting:
         try:
-            if (edition := await stored_edition(file)).id == file.base or file.base in ("", *edition.past):
+            if file.base in ("", (edition := await stored_edition(file)).id, *edition.past):
                 return file.fleet(edition)
         except UserError as error:
             if not file.shared:
                 raise
-            print(f"going by {path}, since {error}", file=sys.stderr)
+            if file.applied:
+                print(f"going by {path}, since {error}", file=sys.stderr)
     return file.fleet(Edition(file.shared))
 
 
-def current_fleet(path: Path) -> Fleet:
-    return asyncio.run(fleet_in_force(path))
+def current_fleet(path: Path, trusting: bool = False) -> Fleet:
+    return asyncio.run(fleet_in_force(path, trusting))
+
+
+async def on_each_edition(records: RecordSettings, tell: Callable[[], object]) -> None:
+    seen: object = None
+    async with opened(records) as store:
+        while True:
+            with suppress(StoreError):
+                if seen != (seen := await store.mark(EDITION)):
+                    tell()
+            await asyncio.sleep(LOOK_EVERY_S)

@@ -57,13 +57,14 @@ class FleetFile:
         self.own = placed_own(converted(self._own, OwnSettings, path), path)
         self.shared = {key: value for key, value in document.items() if key not in (*OWN_KEYS, "edition")}
         self.base: str = converted(document, Fleet, path).edition if self.shared else ""
+        self.applied = bool(self.base or not self.shared)  # so the record store may have something newer
 
     def fleet(self, edition: Edition) -> Fleet:
         source = f"edition {edition.id}" if edition.id else self.path
         return placed(converted(self.document(edition), Fleet, source), self.path)
 
     def document(self, edition: Edition) -> dict[str, Any]:
-        return {"edition": edition.id} | self._own | edition.settings
+        return ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
 
     def note_base(self, edition: str) -> bool:
         """Change that one line, and leave the operator's comments and line ends. False if that cannot be done."""

@@ -1,13 +1,16 @@
-"""The record store's copy of the latest edition.
+"""The copies of the latest edition: one in each data folder, and the record store's.
 
-It is encrypted and signed with the fleet's secret. Settings can name a plug-in, its key and the servers that are sent
-riders' text, so the store's password must be enough neither to read them nor to write them.
+That one is encrypted and signed with the fleet's secret. Settings can name a plug-in, its key and the servers that
+are sent riders' text, so the store's password must be enough neither to read them nor to write them.
 """
 
 import gzip
+import logging
+import zlib
 from base64 import urlsafe_b64encode
 from contextlib import suppress
 from hashlib import sha256
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -20,6 +23,8 @@ from draftcell.records.lineage import decoded
 from draftcell.records.store import EDITION, Store
 from draftcell.settings import OwnSettings
 
+FILE_NAME = "settings.json.gz"  # in a data folder
+LOOK_EVERY_S = 15.0  # for a restored store, and for an edition that `apply` could not bring
 MOST_BYTES = 1_000_000  # etcd takes 1.5 MiB
 
 
@@ -40,6 +45,17 @@ def pack(edition: Edition) -> bytes:
 
 def unpack(packed: bytes) -> Edition:
     return msgspec.json.decode(gzip.decompress(packed), type=Edition)
+
+
+def kept_edition(folder: Path) -> Edition | None:
+    path = folder / FILE_NAME
+    try:
+        return unpack(path.read_bytes())
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
+        logging.getLogger(__name__).warning("cannot read %s, so it will be written again: %s", path, error)
+        return None
 
 
 class Shelf:

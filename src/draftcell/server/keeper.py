@@ -3,10 +3,8 @@
 import asyncio
 import random
 import sys
-import zlib
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
-from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -15,7 +13,7 @@ from draftcell import __version__
 from draftcell.disk.files import write_durably
 from draftcell.editions.edition import Edition, FleetFile
 from draftcell.editions.edits import address
-from draftcell.editions.shelf import Shelf, pack, unpack
+from draftcell.editions.shelf import FILE_NAME, LOOK_EVERY_S, Shelf, kept_edition, pack
 from draftcell.errors import UserError
 from draftcell.protocol.admin import Concern
 from draftcell.records.client import opened
@@ -27,8 +25,6 @@ from draftcell.server.signals import Signals
 from draftcell.server.site import Launch, Site, check_site
 from draftcell.settings import Fleet
 
-FILE_NAME = "settings.json.gz"
-LOOK_EVERY_S = 15.0  # for a restored store, and for an edition that `apply` could not bring
 JOIN_EVERY_S = 2.0
 
 Order = Literal["settings", "check", "reload", "restart"]
@@ -43,7 +39,7 @@ class Keeper:
         self._launch, self._name, self._signals = launch, launch.name, signals
         self._path = launch.data / FILE_NAME
         self._file = FleetFile(launch.fleet_file)
-        self._edition = _kept(self._path) or Edition(self._file.shared)
+        self._edition = kept_edition(launch.data) or Edition(self._file.shared)
         self._one_at_a_time = asyncio.Lock()
         self._seen: object = None  # the store's mark, when nothing was left to do about it
         self._pending = self._problem = self._unkept = ""
@@ -188,21 +184,11 @@ class Keeper:
 
     async def _keep(self) -> None:
         try:
-            if self._edition.id and await asyncio.to_thread(_kept, self._path) != self._edition:
+            if self._edition.id and await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
                 await asyncio.to_thread(write_durably, self._path, pack(self._edition))
             self._unkept = ""
         except OSError as error:
             self._unkept = f"cannot write {self._path}, so it would restart with older settings: {error.strerror}"
-
-
-def _kept(path: Path) -> Edition | None:
-    try:
-        return unpack(path.read_bytes())
-    except (FileNotFoundError, NotADirectoryError):
-        return None
-    except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
-        logger.warning("cannot read %s, so it will be written again: %s", path, error)
-        return None
 
 
 async def _check_program() -> None:
