@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+from collections.abc import Awaitable, Callable
 from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -31,6 +32,8 @@ HEAD_START_S = 2.0  # for the phones' processes to load
 TICK_S = 1.0
 ENDS_WITHIN_S = 15.0
 CORES = os.cpu_count() or 1
+
+Operator = Callable[[Cluster, float], Awaitable[None]]  # works on the fleet during a run that starts at that time
 
 
 class Setup(Struct, frozen=True):
@@ -102,7 +105,7 @@ class _Run:
         self._display.say(self._elapsed_s(), text)
 
 
-def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
+def run_bench(scenario: Scenario, setup: Setup, out: Path, operator: Operator | None = None) -> Report:
     """Leave report.json, history.jsonl and the processes' logs in `out`."""
     out = out.absolute()
     load_corpus(
@@ -118,7 +121,7 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
         raise UserError(f"{out}: cannot write the results there: {error.strerror}") from None
     with scratch as name, Display(scenario.duration_s) as display:
         folder = Path(name)
-        run = asyncio.run(_play(scenario, setup, folder, out / LOGS, display))
+        run = asyncio.run(_play(scenario, setup, folder, out / LOGS, display, operator))
         display.stage("Checking the promises")
         torn = merge_histories(sorted(folder.glob("*.jsonl")), out / "history.jsonl", run.start, from_s=0)
         report = assess(out / "history.jsonl", scenario, setup.control.policy)
@@ -130,10 +133,12 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path) -> Report:
     return report
 
 
-async def _play(scenario: Scenario, setup: Setup, folder: Path, logs: Path, display: Display) -> _Run:
+async def _play(
+    scenario: Scenario, setup: Setup, folder: Path, logs: Path, display: Display, operator: Operator | None
+) -> _Run:
     display.stage(f"Starting {scenario.servers} servers")
     async with cluster_for(scenario, setup.control, folder, logs, etcd=setup.etcd, secure=setup.secure) as cluster:
         with closing(History(folder / "runner.jsonl")) as history:
             run = _Run(scenario, cluster, history, display)
-            await run.play(setup.load_processes)
+            await asyncio.gather(run.play(setup.load_processes), *([operator(cluster, run.start)] if operator else []))
             return run
