@@ -1,0 +1,125 @@
+# Sets up every server of the fleet file, and applies its settings. It can be run again, and restarts nothing.
+#   DRAFTCELL_FLEET=/path/to/fleet.toml ansible-playbook -i deploy/inventory.py deploy/install.yml --forks 50
+# Add `--limit north,localhost` for one server, and `-e extras=models` for a real model.
+
+- name: Check the settings, and build the package
+  hosts: localhost
+  gather_facts: false
+  any_errors_fatal: true
+  tasks:
+    - name: Find the servers
+      ansible.builtin.assert:
+        that: groups.servers is defined
+        fail_msg: The fleet file was not read. See the inventory's warning above.
+        quiet: true
+      tags: always
+    - name: Build the package
+      ansible.builtin.command:
+        argv: [python3, -m, pip, wheel, --no-deps, --wheel-dir, "{{ playbook_dir }}/../dist", "{{ playbook_dir }}/.."]
+      changed_when: false
+      tags: program
+    - name: Ask for its version
+      ansible.builtin.command: draftcell --version
+      register: version
+      changed_when: false
+      tags: program
+
+- name: Set up the servers
+  hosts: servers
+  gather_facts: false
+  become: true
+  vars:
+    extras: guess
+    root: "" # for a trial in a folder
+    service_group: draftcell
+    opt: "{{ root }}/opt/draftcell"
+    etc: "{{ root }}/etc/draftcell"
+    wheel: "draftcell-{{ hostvars.localhost.version.stdout }}-py3-none-any.whl"
+  tasks:
+    - name: Add the user
+      ansible.builtin.user:
+        name: draftcell
+        system: true
+        home: /var/lib/draftcell
+        create_home: false
+        shell: /usr/sbin/nologin
+      tags: system
+
+    - name: Install the program
+      tags: program
+      block:
+        - name: Copy the package and its pinned versions
+          ansible.builtin.copy:
+            src: "{{ playbook_dir }}/../{{ item }}"
+            dest: "{{ opt }}/"
+            mode: "0644"
+            directory_mode: "0755"
+          loop: ["dist/{{ wheel }}", constraints.txt]
+          register: package
+        - name: Install them
+          ansible.builtin.pip:
+            name: "{{ opt }}/{{ wheel }}[{{ extras }}]"
+            extra_args: "-c {{ opt }}/constraints.txt"
+            virtualenv: "{{ opt }}"
+            virtualenv_command: python3 -m venv
+            umask: "0022"
+        - name: Replace another build of the same version
+          ansible.builtin.pip:
+            name: "{{ opt }}/{{ wheel }}"
+            state: forcereinstall
+            extra_args: --no-deps
+            virtualenv: "{{ opt }}"
+            umask: "0022"
+          when: package is changed
+
+    - name: Make the folders
+      ansible.builtin.file:
+        path: "{{ etc }}/{{ item }}"
+        state: directory
+        group: "{{ service_group }}"
+        mode: "0750"
+      loop: "{{ ([''] + files | map('dirname') | list) | unique }}"
+    - name: Copy the files that the settings name
+      ansible.builtin.copy:
+        src: "{{ item.value }}"
+        dest: "{{ etc }}/{{ item.key }}"
+        group: "{{ service_group }}"
+        mode: "0640"
+      loop: "{{ files | dict2items }}"
+      diff: false
+    - name: Say where the record store and the credentials are
+      ansible.builtin.copy:
+        content: "{{ credentials }}"
+        dest: "{{ etc }}/fleet.toml"
+        group: "{{ service_group }}"
+        mode: "0640"
+
+    - name: Run it under systemd
+      tags: system
+      block:
+        - name: Copy the unit
+          ansible.builtin.copy:
+            src: draftcell@.service
+            dest: /etc/systemd/system/
+            mode: "0644"
+          register: unit
+        - name: Start it, now and at each boot
+          ansible.builtin.systemd_service:
+            name: "draftcell@{{ inventory_hostname }}"
+            daemon_reload: "{{ unit is changed }}"
+            enabled: true
+            state: started
+
+- name: Apply the settings
+  hosts: localhost
+  gather_facts: false
+  tags: apply
+  tasks:
+    - name: Apply them, and have the servers read their files again
+      ansible.builtin.command: draftcell apply
+      register: applied
+      failed_when: applied.rc not in (0, 3)
+      changed_when: not applied.stdout.startswith('no change')
+    - name: Show what it said
+      ansible.builtin.debug:
+        msg: "{{ applied.stdout_lines + applied.stderr_lines }}"

@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""Ansible's inventory, from the fleet file that DRAFTCELL_FLEET names. It needs draftcell installed beside Ansible.
+
+Each server gets the files that the fleet file names by a path inside its folder. One under `hosts/NAME/` goes in place
+of the common one, and a certificate and its key must be there, so that no other machine's key is given away.
+"""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import msgspec
+
+from draftcell.editions.edition import Edition, FleetFile
+from draftcell.errors import UserError
+from draftcell.settings import Fleet
+
+
+def named_files(fleet: Fleet) -> tuple[set[str | None], set[str | None]]:
+    """Those that servers may share, and those that are each one's own."""
+    tls = [each for each in (fleet.tls, fleet.records.tls) if each]
+    common = {fleet.secret_file, *fleet.other_secret_files, fleet.records.password_file, *(each.ca for each in tls)}
+    common |= {fleet.corpus, fleet.model.replies, *fleet.publish.values()}
+    common |= {fleet.riders.jwks, fleet.riders.ca} if fleet.riders else set()
+    return common, {path for each in tls for path in (each.cert, each.key)}
+
+
+def inventory(path: Path) -> dict[str, object]:
+    path = path.parent.resolve() / path.name
+    file, folder, hosts = FleetFile(path), path.parent, {}
+    common, own = named_files(fleet := file.fleet(Edition(file.shared)))
+    inside = [Path(name) for name in common | own if name and Path(os.path.normpath(name)).is_relative_to(folder)]
+    credentials = msgspec.toml.encode(file.document(Edition({}))).decode()
+    for server in fleet.servers:
+        files = {}
+        for named in sorted(inside):
+            its = folder / "hosts" / server.name / named.relative_to(folder)
+            if not (source := its if str(named) in own or its.exists() else named).is_file():
+                raise UserError(f"{source}: there is no such file")
+            files[str(named.relative_to(folder))] = str(source)
+        hosts[server.name] = {"ansible_host": server.host, "files": files, "credentials": credentials}
+    return {"servers": {"hosts": list(hosts)}, "_meta": {"hostvars": hosts}}
+
+
+if __name__ == "__main__":
+    try:
+        print(json.dumps(inventory(Path(os.environ.get("DRAFTCELL_FLEET", "fleet.toml")))))
+    except UserError as error:
+        sys.exit(str(error))
