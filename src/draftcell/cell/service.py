@@ -108,9 +108,6 @@ class Resources:
         hosted = self.lender.hosted - self.lender.texts.cells[cell].sessions * (not self.prefill.needed)
         return (self.checked() - self.starting() + hosted) * self.cost.batch_s() / self.cost.max_batch
 
-    def shape(self) -> tuple[float, int, bool]:
-        return self.surviving, len(self.fleet.cells), self.fleet.lend
-
     def holders(self, cell: int) -> list[str]:
         return next((self.fleet.candidates(settings) for settings in self.fleet.cells if settings.id == cell), [])
 
@@ -152,7 +149,7 @@ class Service:
             table, resources.verifier.text, lambda: resources.listener.named, resources.generation, primary.doubt.whole
         )
         loads = self._seats_elsewhere, lambda: resources.lender.hosted
-        room = Capacity(controller, resources.cost, resources.loop.runner, *loads, resources.shape)
+        room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self.engines = engines.Engines(placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
@@ -278,7 +275,8 @@ class Service:
 
     def _surroundings(self) -> Surroundings:
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
-        standbys = [member.name for member in self.primary.membership.record.heirs]
+        record = self.primary.membership.record
+        standbys = self.primary.heirs if record.site else [member.name for member in record.standbys]
         home = self._context.candidates[0]  # by the fleet file as it is now
         nearby = pool(fleet.ring, home) if fleet.lend else []
         lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
@@ -287,9 +285,9 @@ class Service:
         own.starting = self._resources.starting()
         most = capacity.sessions(self._resources.cost, after_loss=True)
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
-        reserve = self.primary.membership.record.reserve is not None
+        reserve, on_site = record.reserve is not None, record.site[:1] == (me,)
         load = self.scheduler.running, self.goodput_tokens_s()
-        return Surroundings(standbys, lenders, homes, others_s, own, *load, most, reserve)
+        return Surroundings(standbys, lenders, homes, others_s, own, *load, most, reserve, on_site)
 
     def _among_engines(self) -> engines.Reach:
         resources = self._resources
@@ -300,7 +298,12 @@ class Service:
 
     def _nearby(self) -> list[str]:
         fleet, candidates = self._resources.fleet, self._context.candidates
-        return pool([server.name for server in fleet.servers], candidates[0]) if fleet.lend else candidates
+        return pool(fleet.ring, candidates[0]) if fleet.lend else candidates
+
+    def _shape(self) -> tuple[float, int, bool]:
+        """A site that is alone keeps no room for a loss, since it could neither inherit a cell nor hand one on."""
+        fleet, alone = self._resources.fleet, self.primary.membership.record.site and not self.primary.heirs
+        return 1.0 if alone else self._resources.surviving, len(fleet.cells), fleet.lend
 
     def _seats_elsewhere(self) -> int:
         """With caches, the guard counts guests. Without lending, `Capacity` does."""

@@ -21,6 +21,7 @@ from draftcell.settings import Fleet
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 2.0
+SITE_WAITS_S = 0.3  # for the store at a restart, since a site can serve without it
 UPGRADE_FIRST = "Put [model] back, finish the upgrade, and then run `draftcell switch-model`"
 
 T = TypeVar("T")
@@ -41,12 +42,13 @@ class Binding:
 
     lineage: Lineage
 
-    def __init__(self, store: Store, fleet: Fleet, folder: Path) -> None:
+    def __init__(self, store: Store, fleet: Fleet, folder: Path, name: str = "") -> None:
         self.expected = Identity("", b"")  # matches no store
         self._on_change: Callable[[Lineage], object] = lambda lineage: None
         self._store = store
         self._registry = Registry(store, fleet)
         self._folder = folder
+        self._on_site = any(name in cell.site for cell in fleet.cells)
         self._stamp: Stamp | None = None
         self._stamping = threading.Lock()
 
@@ -106,8 +108,9 @@ class Binding:
 
     async def _join(self) -> Lineage:
         try:
-            lineage, self.expected = await self._registry.join(self._stamp, patient=self._stamp is None)
-        except StoreError as error:
+            async with asyncio.timeout(SITE_WAITS_S if self._on_site and self._stamp else None):
+                lineage, self.expected = await self._registry.join(self._stamp, patient=self._stamp is None)
+        except (StoreError, TimeoutError) as error:
             if isinstance(error, OtherStoreError) or self._stamp is None:
                 raise
             return self._stamp.lineage  # a restart does not wait for the store, which is checked at its first answer

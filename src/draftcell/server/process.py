@@ -141,7 +141,7 @@ async def _take_holdings(
     launch, fleet = site.launch, site.fleet
     verifier = NoVerifier() if site.server.disk_only else await trial.load_verifier(site.model, clock, launch.name)
     store = open_store(fleet.records)
-    binding = Binding(store, fleet, launch.data)
+    binding = Binding(store, fleet, launch.data, launch.name)
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
     await binding.start(Adoption(launch.data, fleet.retention_s, site.model, verifier))

@@ -167,7 +167,7 @@ class Station:
         fleet, data, model = self._fleet, self._site.launch.data, self._site.model
         self.verifier = verifier = await (trial := TrialRecord(data)).load_verifier(model, self._clock, self._name)
         self._store = await self._stack.enter_async_context(opened(fleet.records))
-        self._binding = Binding(self._store, fleet, data)
+        self._binding = Binding(self._store, fleet, data, self._name)
         await self._binding.start(Adoption(data, fleet.retention_s, model, verifier))
         trial.save()
         self._stack.callback(os.close, share_folder(data, fleet.retention_s))
