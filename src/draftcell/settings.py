@@ -61,6 +61,7 @@ class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_
 
 class ModelSettings(Table, frozen=True, kw_only=True):
     name: Annotated[str, Meta(min_length=1, description="a model name or folder")] = "hash"  # or from Hugging Face
+    absent: bool = False  # the server has no verifier, and loads only the tokenizer
     max_batch: BatchSize = 64
     seed: Annotated[int, Meta(ge=0)] = 1  # this and the costs are the stand-in's
     replies: FileName | None = None  # recorded text, which it replays in place of the hash
@@ -87,6 +88,7 @@ class PilotSettings(Table, frozen=True, kw_only=True):
 class OwnVerifier(Table, frozen=True, kw_only=True):
     """Where one server's verifier differs from `[model]`. None of these can change a reply."""
 
+    absent: bool | None = None
     max_batch: BatchSize | None = None
     fixed_ms: Milliseconds | None = None
     per_sequence_ms: Milliseconds | None = None
@@ -306,8 +308,12 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
         """A reply can fail over only to a verifier of its own model, so a station needs two."""
         if self.pilot and self.pilot.servers:
             return self.pilot.servers
-        near = (name for cell in self.pilot_cells() for name in self.candidates(replace(cell, site_disk=None))[:2])
-        return tuple(dict.fromkeys(near))
+        able = set(self.verifiers()) if self.pilot else set()
+        pairs = ([name for name in self.candidates(cell) if name in able][:2] for cell in self.pilot_cells())
+        return tuple(dict.fromkeys(name for pair in pairs for name in pair))
+
+    def verifiers(self) -> list[str]:
+        return [each.name for each in self.servers if not (each.disk_only or each.verifier.over(self.model).absent)]
 
     def url(self, address: str, scheme: Literal["ws", "http"] = "ws") -> str:
         return f"{scheme}{'s' if self.tls else ''}://{address}"
@@ -348,7 +354,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
 
 def check_addresses(fleet: Fleet) -> None:
     """For a fleet that is to run. One that is only planned needs no addresses."""
-    _check_pilot(fleet)
+    _check_verifiers(fleet)
     taken: dict[tuple[str, int], str] = {}
     for server in fleet.servers:
         host = server.host.lower().removesuffix(".")
@@ -358,13 +364,15 @@ def check_addresses(fleet: Fleet) -> None:
                 raise UserError(f"servers: {server.host}:{port} is both {first} and {use}")
 
 
-def _check_pilot(fleet: Fleet) -> None:
+def _check_verifiers(fleet: Fleet) -> None:
+    if len(verifiers := fleet.verifiers()) < 2:
+        raise UserError("verifier.absent: two servers must have a verifier, or no reply could survive the loss of one")
     if fleet.pilot is None:
         return
     for station in sorted({*fleet.pilot.stations} - {cell.station_name for cell in fleet.cells}):
         raise UserError(f"pilot.stations: there is no station named {station}")
-    for name in (name for name in fleet.pilot.servers if name not in fleet.ring):
-        raise UserError(f"pilot.servers: there is no server named {name}" + " with a model" * bool(fleet.server(name)))
+    for name in (name for name in fleet.pilot.servers if name not in verifiers):
+        raise UserError(f"pilot.servers: no server named {name} has a verifier")
     if len({*fleet.pilot_servers()}) < 2:
         raise UserError("pilot: its model needs two servers, or no reply could survive the loss of one")
 

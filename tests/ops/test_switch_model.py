@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 from real_fleet import real_fleet, until
 
-from draftcell.client import Request
+from draftcell.client import Request, find_station
 from draftcell.lab.check.target import target_reply
 from draftcell.settings import ModelSettings, PilotSettings, load_fleet
 
@@ -74,5 +74,7 @@ def test_a_pilot_restarts_two_servers_and_can_be_undone(tmp_path):
         said = switch(fleet, pilot=PilotSettings(stations=("a",), model=NEW))
         assert "[hash, seed 2] runs on a, b\n[hash, seed 1] runs on c, d" in said
         assert settles_on(NEW)
+        urls = {server.name: fleet.settings.phone_url(server) for server in fleet.settings.servers}
+        assert asyncio.run(find_station(urls["d"], "a", "ada"))._url == urls["a"]  # which has the pilot's tokenizer
         assert "seed 2" not in switch(fleet, pilot=None).rpartition("restarted")[2]
         assert settles_on(OLD)

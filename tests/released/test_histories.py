@@ -104,6 +104,7 @@ def check_cell(fleet):
             assert rest == ("unknown_session" if reply.dead else target_reply(1, reply.request)[at:])
 
     check(saved(fleet), fleet.replies)
+    fleet.settled("a")  # since these phones follow no handover
     asyncio.run(resume_all())
     until(lambda: not in_files(fleet, [reply for reply in fleet.replies if reply.fate == "erased"]))
     assert not list(fleet.folder.glob("*/corrupt-*"))

@@ -2,9 +2,10 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import MODEL_SEED, Probe, events, fleet, flowing
+from simulated import MODEL_SEED, Probe, events, fleet, flowing, tokens_s
 
 from draftcell.lab.check.target import target_reply
+from draftcell.lab.scenario.spec import Fault
 from draftcell.lab.sim import switching
 from draftcell.models.standin.hashed import TOKENIZER
 from draftcell.protocol import phone as wire
@@ -17,9 +18,11 @@ KINDS = pytest.mark.parametrize("verifier", [BARE, CACHED], ids=["bare", "cached
 REQUEST = wire.Request("When is the last train?", seed=2**40, max_tokens=400)
 
 
-def started(verifier=BARE, cells=(4, 4, 4), servers=5, **keys):
+def started(verifier=BARE, cells=(4, 4, 4), servers=5, lend=True, **keys):
     groups = [{"cell": n, "count": each} if isinstance(each, int) else each for n, each in enumerate(cells)]
-    sim = fleet(verifier, *(group | {"reply_tokens": [20, 120]} for group in groups), servers=servers, **keys)
+    sim = fleet(
+        verifier, *(group | {"reply_tokens": [20, 120]} for group in groups), servers=servers, lend=lend, **keys
+    )
     sim.run_for(5)
     return sim
 
@@ -212,3 +215,15 @@ def test_one_server_with_an_odd_engine_begins_no_reply_and_says_so():
     assert models_given(sim) == {0: {OLD}}
     assert any("has its engine, [hash, seed 2]" in each.text for each in odd.node.concerns())
     sim.conclude(waits_from_s=10)
+
+
+@KINDS
+@pytest.mark.parametrize("victim", ["s0", "s1"])
+def test_a_station_with_no_verifier_is_served_through_its_own_loss_or_a_helpers(verifier, victim):
+    absent = [{"server": 0, "verifier": {"absent": True}}, {"server": 2, "verifier": {"absent": True}}]
+    sim = started(verifier, cells=(12, 4), stations=absent)
+    assert tokens_s(sim, range(12)) / 12 > 0.6 * tokens_s(sim, range(12, 16)) / 4
+    sim.faults.plan(Fault(at_s=sim.now_s, kind="kill", servers=(int(victim[1]),), for_s=8))
+    sim.run_for(15)
+    sim.conclude()
+    assert not sim.machines["s0"].node.lender.sequences and not sim.machines["s2"].node.lender.sequences

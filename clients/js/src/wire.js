@@ -104,6 +104,7 @@ const MESSAGES = [
     25,
     "Found",
     { station: str, cell: count, servers: listOf(str), model: str, tokenizer: wide, context_tokens: count, files },
+    { better: listOf(str) },
   ],
   [27, "Posted", { version: str, text: strOrNil, tools: str }],
 ].map(([tag, type, ...kinds]) => ({ tag, type, ...record(...kinds) }));

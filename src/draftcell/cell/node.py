@@ -341,8 +341,8 @@ class Node:
             self._peers.send(name, message)
 
     def _may_help(self) -> bool:
-        stalls = self.resources.stalls
-        return self.resources.loop.runner.may_help(self._clock.time(), stalls.woke_at) and not stalls.stalling
+        stalls, runner, absent = self.resources.stalls, self.resources.loop.runner, self.resources.model.absent
+        return runner.may_help(self._clock.time(), stalls.woke_at) and not (stalls.stalling or absent)
 
     def _own(self, cell: int) -> list[Container[bytes]] | None:
         """The sessions that it checks even without lending: those that began here, or any of a cell that it holds."""

@@ -292,7 +292,8 @@ class Service:
     def _among_engines(self) -> engines.Reach:
         resources = self._resources
         own, standbys = resources.verifier.fingerprint, self.primary.membership.record.names[1:]
-        mixed = any(resources.fingerprints.get(name) not in (None, "", own) for name in standbys)
+        others = (name for name in standbys if resources.fingerprints.get(name, own) != own)
+        mixed = any(resources.fingerprints[name] or resources.fleet.model_of(name).absent for name in others)
         state = resources.draining, self._context.cell in resources.pilot_cells, mixed
         return engines.Reach(resources.lender.engine, *state, self._nearby, resources.pilot_servers)
 

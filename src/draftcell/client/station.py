@@ -109,6 +109,9 @@ async def find_station(
                 await asyncio.sleep(REDIAL_S * random.uniform(0.5, 1))
     except TimeoutError:
         raise UnavailableError(f"{url} did not name the station in {patience_s:g} s: {answer}") from None
+    for other in no_weaker(answer.better, [address]):
+        if isinstance(found := await _Enquiry().make(network, other, station, tokens), Found) and not found.better:
+            return Station(other, found, tls, patience_s, cache)
     return Station(address, answer, tls, patience_s, cache)
 
 

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
 from draftcell.models.base import RankedDrafter, Verifier
+from draftcell.models.elsewhere import Elsewhere
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
 from draftcell.models.published import published_files
@@ -38,6 +39,8 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
     """Call inside the event loop that the verifier is to answer on."""
     if settings.name == STAND_IN:
         return HashVerifier(settings, clock, server)
+    if settings.absent:
+        return Elsewhere(settings, clock, for_many_users(settings.name, None))
     if settings.name.startswith(PLUGIN):
         from draftcell.models.plugin.verifier import PluginVerifier
 
@@ -104,10 +107,10 @@ def text_of_files(name: str, files: dict[str, bytes]) -> Text:
         return RealText(written)
 
 
-def for_many_users(name: str, text: Text) -> Text:
+def for_many_users(name: str, text: Text | None) -> Text:
     """A plug-in's runs in other processes, so that one user's text cannot end this one, or hang it for good."""
     if not name.startswith(PLUGIN):
-        return text
+        return text or load_text(name)
     from draftcell.models.plugin.find import loading
     from draftcell.models.plugin.reader import Reader, ShownText
 

@@ -329,6 +329,7 @@ class Found(Message, tag=25):
     tokenizer: int  # its fingerprint
     context_tokens: int  # 0 for no limit
     files: dict[str, File]  # each is at the URL that was dialled, with ?file=SHA256
+    better: list[str] = []  # servers to ask instead, since they run the station's model and this one does not
 
 
 class Kept(Message, tag=26):

@@ -8,6 +8,7 @@ import asyncio
 import shutil
 import zlib
 from contextlib import suppress
+from itertools import zip_longest
 from math import inf
 from pathlib import Path
 
@@ -19,12 +20,14 @@ from draftcell.disk.aside import scratch
 from draftcell.disk.conversion import convert
 from draftcell.disk.layout import is_converted, old_files
 from draftcell.disk.waiting_disk import WaitingDisk
+from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill, slots
-from draftcell.engine.replay import Replay
-from draftcell.models.base import Verified, Verifier
+from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.engines import NOBODY, identity
+from draftcell.protocol.lending import Rank
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.records.lineage import Stamp, decoded
 from draftcell.replication.session_log import SessionLog
 from draftcell.server.trial import REPLIES_FILE_NAME, WITH_REPLIES
@@ -53,6 +56,8 @@ class Adoption:
         verifier = self._verifier
         if not old_files(self._folder) or is_converted(self._folder):
             return ""
+        if not self.model:
+            return "it has sessions of an earlier release"
         if stamp is not None and stamp.lineage.model != self.model:
             return f"its sessions were made by the model [{stamp.lineage.model}]"
         if stamp is not None and (fingerprint := self._saved_fingerprint()):
@@ -90,15 +95,26 @@ class Adoption:
 
 
 async def _first_difference(verifier: Verifier, session: Session) -> int | None:
-    if not session.tokens or verifier.objection(session.head.request):
-        return 0 if session.tokens else None
+    """The saved reply is the draft. One that the verifier cannot hold or answer differs where it stops."""
+    saved, request, most = session.tokens, session.head.request, verifier.max_batch_tokens
     prefill = Prefill(verifier, VerifierCost(slots(verifier)))
-    replay = Replay(verifier, prefill, session, len(session.tokens))
-    for jobs, reserved in replay.batches(0.0):
+    text = prefill.cache.open(session.id, request)
+    text.rank, agrees = Rank.URGENT, not verifier.objection(request)
+    while agrees and (position := len(text.tokens)) < len(saved):
+        space, draft = Space(0.0, prefill.max_batch, most), saved[position:-1][: min(MAX_DRAFT_TOKENS, most - 1)]
+        if prefill.needed and text.missing():
+            jobs = prefill.cache.prefill(text, most, space)
+        else:
+            job = Job(session.id, request, text.tokens, position, draft.tolist())
+            jobs = [job] if prefill.check(text, job, 0, space) else []
+        if not jobs:
+            break
         done: asyncio.Future[Verified] = asyncio.get_running_loop().create_future()
         verifier.submit(jobs, done.set_result)
         verdicts = (await done).verdicts
-        prefill.cache.verified(jobs, verdicts, reserved)
-        replay.verified(jobs, verdicts)
+        prefill.cache.verified(jobs, verdicts, space.reserved)
+        text.tokens.extend(verdicts[0].tokens)
+        agrees = text.tokens == saved[: len(text.tokens)] and not (verdicts[0].finish or verifier.objection(request))
+    prefill.close(text, 0.0)
     prefill.cache.sweep(inf)
-    return replay.matched if replay.differs else None
+    return next((at for at, pair in enumerate(zip_longest(text.tokens, saved)) if pair[0] != pair[1]), None)

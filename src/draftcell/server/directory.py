@@ -12,12 +12,24 @@ from draftcell.settings import CellSettings, Fleet, ModelSettings, cell_urls
 from draftcell.textfile import LFS_POINTER, NOT_FETCHED
 
 MOST_FILE_BYTES = 512 << 20
+MOST_BETTER = 3
 
 
 class Directory:
     """One fleet file's stations, and the files that were published with it."""
 
-    def __init__(self, fleet: Fleet, me: str, model: ModelSettings, tokenizer: int, files: Mapping[str, File]) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        me: str,
+        model: ModelSettings,
+        tokenizer: int,
+        files: Mapping[str, File],
+        pilot: bool = False,
+    ) -> None:
+        """`model` is the one that this server has loaded, which may be the `pilot`'s."""
+        self._pilot = pilot
+        self._pilot_cells, self._pilot_servers = fleet.pilot_cells(), fleet.pilot_servers()
         self._fleet = fleet
         self._model = model
         self._tokenizer = tokenizer
@@ -37,7 +49,12 @@ class Directory:
         cell = max(cells, key=lambda cell: sha256(f"{cell.id} {rider}".encode()).digest())
         servers, model = cell_urls(self._fleet, cell.id), self._model
         context = 0 if model.name == STAND_IN else model.context_tokens
-        return Found(cell.station_name, cell.id, servers, _shown(model.name), self._tokenizer, context, self._files)
+        found = Found(cell.station_name, cell.id, servers, _shown(model.name), self._tokenizer, context, self._files)
+        if (piloted := cell in self._pilot_cells) != self._pilot:
+            names = self._pilot_servers if piloted else self._fleet.candidates(cell)
+            others = (self._fleet.server(name) for name in names if (name in self._pilot_servers) == piloted)
+            found.better = [self._fleet.phone_url(server) for server in others if server][:MOST_BETTER]
+        return found
 
 
 def _plain(name: str) -> str:

@@ -56,7 +56,7 @@ class Reloader:
 
     def open_directory(self) -> None:
         resources = self._node.resources
-        own = resources.model, resources.verifier.tokenizer, self._phones.files
+        own = resources.model, resources.verifier.tokenizer, self._phones.files, resources.lender.engine.pilot
         resources.listener.directory = Directory(resources.fleet, self._me.name, *own)
 
     def _check_rotation(self, newer: Security) -> None:

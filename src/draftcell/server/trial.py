@@ -46,7 +46,7 @@ class TrialRecord:
 
     async def load_verifier(self, settings: ModelSettings, clock: Clock, server: str) -> Verifier:
         """One that may serve."""
-        if not settings.name.startswith(PLUGIN):
+        if settings.absent or not settings.name.startswith(PLUGIN):
             return load_verifier(settings, clock, server)
         files = files_of(settings.name)
         verifier = cast("PluginVerifier", load_verifier(settings, clock, server))

@@ -36,6 +36,7 @@ function ask(WebSocket, url, find, withinMs) {
 export class Station {
   #url;
   #files;
+  #better; // servers that run the station's model, if the one that answered does not
   #patienceMs;
 
   static async find({ url, station, token, patienceMs, WebSocket }) {
@@ -50,7 +51,15 @@ export class Station {
       const credential = checkToken(typeof token === "function" ? await token() : token, "token");
       const find = { type: "Find", version: 1, station, credential };
       const { data, silent, reason } = await ask(WebSocket, url, find, Math.min(tryMs, until - performance.now()));
-      if (data) return new Station(url, data, patienceMs);
+      if (data) {
+        const first = new Station(url, data, patienceMs);
+        for (const other of first.#better) {
+          const answer = await ask(WebSocket, other, find, tryMs);
+          const found = answer.data && new Station(other, answer.data, patienceMs);
+          if (found?.#better.length === 0) return found;
+        }
+        return first;
+      }
       if (reason.startsWith("denied: ")) throw new PhoneError("denied", reason);
       if (silent) tryMs *= 2;
       const pauseMs = RETRY_MS * (1 + Math.random());
@@ -62,9 +71,10 @@ export class Station {
   constructor(url, answer, patienceMs) {
     this.#patienceMs = patienceMs;
     try {
-      const { station, cell, servers, model, tokenizer, files } = decode(answer);
+      const { station, cell, servers, model, tokenizer, files, better = [] } = decode(answer);
       Object.assign(this, { name: station, cell, servers: noWeaker(servers, [url]), model, tokenizer });
       this.#files = files;
+      this.#better = noWeaker(better, [url]);
     } catch (cause) {
       throw new PhoneError("unavailable", `${url} is not a draftcell server`, { cause });
     }

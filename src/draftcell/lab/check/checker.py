@@ -51,7 +51,8 @@ class Checker:
         self._has_cache = scenario.verifier.prefill_token_ms > 0
         self._caches = Caches(self.verdicts, scenario.verifiers, self.replies)
         self._notices = Notices(self.verdicts, scenario, waits_from_s)
-        self._primaries = Primaries(self.verdicts, self.waits, scenario.lend, self.replies)
+        lend = scenario.lend or any(station.verifier.absent for station in scenario.stations)
+        self._primaries = Primaries(self.verdicts, self.waits, lend, self.replies)
         self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
         self._latest: dict[int, Reply] = {}  # by phone
         self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell

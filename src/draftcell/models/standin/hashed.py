@@ -81,6 +81,7 @@ class HashVerifier:
         self.cache_tokens = (settings.cache_tokens or NO_LIMIT) if settings.prefill_token_ms else 0
         self._recording = load_recording(settings.replies) if settings.replies else None
         self.fingerprint = "recorded text" if self._recording else f"hash, seed {settings.seed}"
+        self.fingerprint *= not settings.absent
         self.text = Ids() if self._recording else Words()
         self._settings = settings
         self._clock = clock
