@@ -1,9 +1,9 @@
-"""Seconds to the first token for 40 gateway callers at once, who have the same notices and tool. It runs on 0.4.0 too.
+"""Seconds to the first token, for bursts of 40 gateway callers who have the same notices.
 
-    python benchmarks/shared_prompts.py [MODEL]
+    python benchmarks/shared_prompts.py [MODEL [WAY...]]
 
-Each way has a text of its own, so its first burst finds the cache cold, and its second warm. The unnamed way's replies
-are compared with those of transformers.
+The notices are a `named` prefix with no tool, an `unnamed` system message with a tool, or `published` with it. Each way
+has a new fleet, so its first burst finds the cache cold. The first two ways run on 0.4.0 too.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ import re
 import subprocess
 import sys
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
@@ -30,20 +31,16 @@ from draftcell.models.text import ChatMessage, Tool, reply_text
 from draftcell.settings import ModelSettings
 
 MODEL = sys.argv[1] if sys.argv[1:] else "HuggingFaceTB/SmolLM2-135M-Instruct"
-CALLERS, MAX_TOKENS = 40, 16
+CALLERS, CHECKED, BURSTS, MAX_TOKENS = 40, 10, 3, 16
 TOOL = {
     "name": "departures",
     "description": "The next trains",
     "parameters": {"properties": {"to": {"type": "string"}}},
 }
 PLACES = "Watford", "Uxbridge", "Amersham", "Chesham", "Baker Street", "Wembley Park", "Aldgate", "Pinner"
-
-
-def notices(way):
-    lines = (
-        f"Line {n} leaves from platform {n % 7} every {n % 9 + 3} minutes, and its lift is closed." for n in range(36)
-    )
-    return f"Notices ({way}): {' '.join(lines)}"
+NOTICES = " ".join(
+    f"Line {n} leaves from platform {n % 7} every {n % 9 + 3} minutes, and its lift is closed." for n in range(36)
+)
 
 
 async def call(http, url, question, system, fields):
@@ -70,41 +67,50 @@ async def burst(url, number, system, fields):
     return questions, *zip(*answers, strict=True)
 
 
+async def call_once(url):
+    async with aiohttp.ClientSession() as http:
+        await call(http, url, "Hello?", "", {})
+
+
 def prefilled(fleet):
     return float(re.search(r"^draftcell_prefilled_tokens_total\S* (\S+)", fleet.http("a", "/metrics")[1], re.M)[1])
 
 
-def measure(fleet, url):
-    tools, said = {"tools": [{"type": "function", "function": TOOL}]}, {}
-    ways = {"warm-up": ("Hi", {}), "named": (notices("named"), {}), "named, tool": (notices("named, tool"), tools)}
-    ways["unnamed, tool"] = notices("unnamed"), tools
-    (file := fleet.folder / "tools.json").write_text(json.dumps([TOOL]))
-    if not fleet.run("notice", 0, notices("published"), "--tools", file).returncode:
-        ways["published, tool"] = "", {"notice": True}
-    for way, (system, fields) in ways.items():
-        for number, cache in enumerate(("cold", "warm"), 1):
+@contextmanager
+def gateway(prefixes):
+    model = ModelSettings(name=MODEL, threads=max(len(os.sched_getaffinity(0)) // 4, 1))
+    with TemporaryDirectory() as name, real_fleet(Path(name), start_s=180, model=model, prefixes=prefixes) as fleet:
+        command = [*DRAFTCELL, "gateway", "--fleet", fleet.file, "--port", "0", "--patience-s", "120"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                yield fleet, re.search(r"http://\S+/v1", process.stdout.readline())[0]
+            finally:
+                process.terminate()
+
+
+def measure(way):
+    """The last burst's questions and replies."""
+    system, fields = NOTICES, {"tools": [{"type": "function", "function": TOOL}]} if way == "unnamed" else {}
+    with gateway({"notices": NOTICES} if way == "named" else {}) as (fleet, url):
+        asyncio.run(call_once(url))
+        if way == "published":
+            (file := fleet.folder / "tools.json").write_text(json.dumps([TOOL]))
+            fleet.run("notice", 0, NOTICES, "--tools", file).check_returncode()
+            system, fields = "", {"notice": True}
+        for number in range(1, BURSTS + 1):
             before = prefilled(fleet)
             questions, times_s, replies = asyncio.run(burst(url, number, system, fields))
             tokens = prefilled(fleet) - before
-            print(
-                f"{way:16}{cache}: median {median(times_s):5.2f} s, most {max(times_s):5.2f} s, {tokens:6.0f} prefilled"
-            )
-            said |= dict(zip(questions, replies, strict=True)) if way == "unnamed, tool" else {}
-            time.sleep(3)
-    return said
+            print(f"{way} {number}: median {median(times_s):.2f} s, most {max(times_s):.2f} s, {tokens:.0f} prefilled")
+            time.sleep(1)
+    return questions, replies
 
 
-text, model = load_text(MODEL), ModelSettings(name=MODEL, threads=max(len(os.sched_getaffinity(0)) // 4, 1))
-prefixes = {"one": notices("named"), "two": notices("named, tool")}
-with TemporaryDirectory() as name, real_fleet(Path(name), start_s=180, model=model, prefixes=prefixes) as fleet:
-    command = [*DRAFTCELL, "gateway", "--fleet", fleet.file, "--port", "0", "--patience-s", "120"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as gateway:
-        try:
-            said = measure(fleet, re.search(r"http://\S+/v1", gateway.stdout.readline())[0])
-        finally:
-            gateway.terminate()
-sample = list(said)[:CALLERS]
-chats = ([ChatMessage("system", notices("unnamed")), ChatMessage("user", question)] for question in sample)
-references = generate(MODEL, [text.chat_prompt(chat, [Tool(**TOOL)]) for chat in chats], MAX_TOKENS)
-same = sum(said[question] == reply_text(text, tokens) for question, tokens in zip(sample, references, strict=True))
-print(f"{same} of {len(sample)} replies are those of transformers")
+answers = {way: measure(way) for way in sys.argv[2:] or ("named", "unnamed", "published")}
+if "published" in answers:
+    text = load_text(MODEL)
+    chats = ([ChatMessage("system", NOTICES), ChatMessage("user", each)] for each in answers["published"][0][:CHECKED])
+    references = generate(MODEL, [text.chat_prompt(chat, [Tool(**TOOL)]) for chat in chats], MAX_TOKENS)
+    for way in answers.keys() - {"named"}:
+        same = sum(said == reply_text(text, tokens) for said, tokens in zip(answers[way][1], references, strict=False))
+        print(f"{way}: {same} of {CHECKED} replies are those of transformers")
