@@ -99,7 +99,7 @@ class Checker:
                 self._primaries.shares(event)
                 self.waits.served(event.cell, event.epoch)
                 self.tally.cells_with_shares.add(event.cell)
-            case events.Notice():
+            case events.Posting():
                 self.add_notice(event)
             case events.Prefix():
                 self._prefix(event)
@@ -141,8 +141,8 @@ class Checker:
                 else:
                     self.verdicts.broken("bench", event.t, f"session {event.session} is stored but was never asked")
 
-    def add_notice(self, notice: events.Notice) -> None:
-        self._notices.published(notice)
+    def add_notice(self, notice: events.Posting) -> None:
+        self._notices.posted(notice)
         self._caches.prefix(notice)
 
     def finish(self) -> Verdicts:

@@ -23,8 +23,14 @@ class Prefix(Base):
     text: str
 
 
-class Notice(Prefix):
+class Posting(Prefix):
+    """The operator's first call with a notice. One that fails may have taken effect."""
+
     cell: int
+
+
+class Notice(Posting):
+    pass
 
 
 class Ask(Base):
@@ -160,7 +166,7 @@ class Load(Base):
 
 
 OfPhone = Ask | Admit | Refuse | Ack | Leave | Move
-Event = Prefix | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Read | Stored | Load
+Event = Prefix | Posting | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from draftcell.lab.check.events import Ask, Notice
+from draftcell.lab.check.events import Ask, Notice, Posting
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
 
@@ -16,18 +16,24 @@ class Notices:
         self._scenario = scenario
         self._from_s = from_s
         self._posted: defaultdict[int, list[Notice]] = defaultdict(list)
+        self._latest: dict[int, Posting] = {}
         self._texts: set[str] = set()
 
-    def published(self, notice: Notice) -> None:
+    def posted(self, notice: Posting) -> None:
+        if not isinstance(notice, Notice):
+            self._latest[notice.cell] = notice
+            return
         if len(notice.text.encode()) != self._scenario.notice_bytes or notice.text in self._texts:
             self._verdicts.broken("bench", notice.t, f"the notice {notice.name} is not new text of the right length")
         self._texts.add(notice.text)
         self._posted[notice.cell].append(notice)
 
-    def all(self) -> list[Notice]:
-        return [notice for notices in self._posted.values() for notice in notices]
+    def all(self) -> list[Posting]:
+        return [*self._latest.values(), *(notice for notices in self._posted.values() for notice in notices)]
 
     def asked(self, ask: Ask) -> None:
+        if (latest := self._latest.get(ask.cell)) and ask.notice == latest.name and latest.text not in self._texts:
+            return  # its call has yet to return
         for notice in reversed(self._posted[ask.cell]):
             if notice.name == ask.notice:
                 return

@@ -35,7 +35,7 @@ class Session(Struct, array_like=True, gc=False):
 class Part(Struct):
     verdicts: dict[Promise, Verdict]
     sessions: list[Session]
-    notices: list[events.Notice]
+    notices: list[events.Posting | events.Notice]
     loads: list[events.Load]
     served_cells: set[int]
     stated: set[events.Text]  # these four are of the verifiers

@@ -21,14 +21,14 @@ async def publish_notices(
         for due_s, text in notices.schedule(scenario, cell):
             await asyncio.sleep(start + due_s - clock.time())
             first_at = max(clock.time(), start)
+            history.add(**notices.posting(cell, text, first_at))
             while True:
                 try:
-                    last_at = clock.time()
                     await call_board(admin, fleet, cell, notices.body(text))
                     break
                 except AdminError:
                     await asyncio.sleep(notices.RETRY_S)
-            history.add(**notices.event(cell, text, first_at, last_at))
+            history.add(**notices.published(cell, text, first_at, clock.time()))
 
     firsts, count, total = dict[int, int](), 0, scenario.phone_counts.total()
     for cell, group in scenario.placed():

@@ -12,7 +12,7 @@ from draftcell.models.notices import Posting
 from draftcell.sessions.texts import digest
 
 RETRY_S = 0.2
-SEEN_EARLY_S = 1.0  # a lost primary may have saved a notice, which phones then hear of just before a retry succeeds
+SEEN_EARLY_S = 2.0  # a lost primary may have saved a notice, which phones then hear of before a retry succeeds
 
 
 def schedule(scenario: Scenario, cell: int) -> Iterator[tuple[float, str]]:
@@ -29,7 +29,10 @@ def body(text: str) -> bytes:
     return msgspec.json.encode(Posting(text))
 
 
-def event(cell: int, text: str, first_at: float, last_at: float) -> dict[str, Any]:
-    """From when the first call and the one that succeeded began. No phone can have had the text before its `t`."""
-    at = max(first_at, last_at - SEEN_EARLY_S)
-    return {"t": at, "event": "notice", "cell": cell, "name": digest(text), "text": text}
+def posting(cell: int, text: str, first_at: float) -> dict[str, Any]:
+    return {"t": first_at, "event": "posting", "cell": cell, "name": digest(text), "text": text}
+
+
+def published(cell: int, text: str, first_at: float, done_at: float) -> dict[str, Any]:
+    """It is dated early, since phones hear of it before the call returns. That only makes the last stale sooner."""
+    return posting(cell, text, max(first_at, done_at - SEEN_EARLY_S)) | {"event": "notice"}

@@ -31,6 +31,7 @@ class Publisher:
 
     def _begin(self, text: str) -> None:
         self._text = text
+        self._cluster.rows.append(notices.posting(self._cell, text, self._first_at))
         self._try(text)
 
     def _try(self, text: str) -> None:
@@ -44,10 +45,10 @@ class Publisher:
         waiting = self._called == (primary, board) and cluster.world.now < self._called_at + PUBLISH_WITHIN_S
         if primary and board and not waiting:
             self._called, self._called_at = (primary, board), cluster.world.now
-            done = partial(self._done, text, cluster.world.now)
+            done = partial(self._done, text)
             cluster.call(primary, partial(board.publish, checked(notices.body(text)), done))
 
-    def _done(self, text: str, called_at: float, objection: str) -> None:
-        if text == self._text and called_at == self._called_at and not objection:
-            self._cluster.rows.append(notices.event(self._cell, text, self._first_at, called_at))
+    def _done(self, text: str, objection: str) -> None:
+        if text == self._text and not objection:
+            self._cluster.rows.append(notices.published(self._cell, text, self._first_at, self._cluster.world.now))
             self._next()
