@@ -1,17 +1,20 @@
 """An operator's jobs under load, with a server dead: python benchmarks/jobs.py OUT [SCENARIO] [JOB...]
 
 It runs jobs.toml with etcd and TLS, and the bench's checker judges every token and wait. The commands earn no extra
-time. Another scenario must have one fault too. The dead server returns near the end.
+time. Another scenario must have one fault too. The dead server returns near the end. The jobs are apply and restart,
+or those that are named: switch-model restarts every server too, so it needs a run of its own.
 """
 
 import asyncio
 import shutil
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from draftcell.history import History
 from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.lab.cluster.runner import Setup, run_bench
@@ -54,7 +57,20 @@ async def restart(cluster: Cluster, desk: Path) -> None:
     )
 
 
-JOBS = {"apply": apply, "restart": restart}
+async def switch_model(cluster: Cluster, desk: Path) -> None:
+    """The phones' drafters stay those of the old model, so they guess none of the new one's tokens."""
+    fleet = load_fleet(desk)
+    save_fleet(desk, replace(fleet, model=(model := replace(fleet.model, seed=fleet.model.seed + 1))))
+    with closing(History(cluster.folder / "operator.jsonl")) as history:
+        history.add(RealClock().time(), "model", seed=model.seed)
+    await command(desk, "switch-model")
+    after = answering(await cluster.admin.statuses(cluster.fleet.servers))
+    problems.extend(
+        f"{name} runs [{each.engine}]" for name, each in after.items() if f"seed {model.seed}" not in each.engine
+    )
+
+
+JOBS = {"apply": apply, "restart": restart, "switch-model": switch_model}
 
 
 async def operate(cluster: Cluster, start: float) -> None:
@@ -76,7 +92,7 @@ async def operate(cluster: Cluster, start: float) -> None:
 
 if __name__ == "__main__":
     out, *rest = sys.argv[1:]
-    chosen, results, problems = [word for word in rest if word in JOBS] or list(JOBS), [], []
+    chosen, results, problems = [word for word in rest if word in JOBS] or ["apply", "restart"], [], []
     scenario = load_scenario(next((word for word in rest if word not in JOBS), Path(__file__).with_suffix(".toml")))
     (death,) = scenario.faults
     scenario = replace(

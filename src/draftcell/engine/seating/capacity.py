@@ -57,7 +57,7 @@ def surviving(fleet: Fleet) -> float:
 
     Without lending only a standby can inherit, so a server that is no cell's home helps only those that it follows.
     """
-    servers, cells, homes = len(fleet.ring), len(fleet.cells), {cell.home for cell in fleet.cells}
+    servers, cells, homes = len(fleet.verifiers()), len(fleet.cells), {cell.home for cell in fleet.cells}
     if fleet.lend:
         return 1.0 if servers > cells else (servers - 1) / cells
     spared = all(
