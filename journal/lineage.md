@@ -1,5 +1,7 @@
 # Saved state that knows what made it
 
+[A session now belongs to one engine](engines.md), so the lineage no longer names a model, and nothing is erased at a change. The rest still holds.
+
 ## The problem
 
 Two trials on the first release showed it. Three servers were killed at token 20 of 60 and restarted with another model seed: the

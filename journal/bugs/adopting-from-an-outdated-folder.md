@@ -30,3 +30,7 @@ Nothing.
 ## What was not done
 
 Refusing the outdated folder would be better still. The command would have to load the fleet file's model to learn its fingerprint, beside a running server that holds the accelerator.
+
+## Since 0.5.0
+
+The code and the tests named here are gone, since [a session belongs to one engine](../engines.md). `tests/sim/test_engines.py`, `tests/released/test_adoption.py` and `tests/ops/test_lineage.py` check that no reply mixes two.

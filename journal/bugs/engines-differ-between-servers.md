@@ -52,3 +52,7 @@ Eight replies are a sample, and can miss an engine that differs once in thousand
 
 `engine-replies` had no checksum, so one changed digit read as another fleet's hash. A damaged file is now logged and counts as missing
 (`test_a_damaged_hash_of_the_fleet_counts_as_missing_and_never_as_another`).
+
+## Since 0.5.0
+
+The code and the tests named here are gone, since [a session belongs to one engine](../engines.md). `tests/sim/test_engines.py`, `tests/released/test_adoption.py` and `tests/ops/test_lineage.py` check that no reply mixes two.

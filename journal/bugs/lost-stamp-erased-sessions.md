@@ -32,3 +32,7 @@ The first start after a switch copies the folder to read it, so it needs that mu
 ## What was guessed wrong
 
 Checking the replies against the model, as for format 1, looked enough. It cannot tell the first time of A from the second, and the older folder's clock would expire new sessions.
+
+## Since 0.5.0
+
+The code and the tests named here are gone, since [a session belongs to one engine](../engines.md). `tests/sim/test_engines.py`, `tests/released/test_adoption.py` and `tests/ops/test_lineage.py` check that no reply mixes two.

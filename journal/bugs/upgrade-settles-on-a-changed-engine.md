@@ -116,3 +116,7 @@ One server's word stands for all of 0.3.0, whose engines were never compared wit
 
 [Servers of two releases never serve together](../one-release-at-a-time.md), and the code and tests for a mixed fleet are gone.
 The wait to hear every server went too, since it guarded only against a silent server of 0.3.0. The check of saved replies stays.
+
+## Since 0.5.0
+
+The code and the tests named here are gone, since [a session belongs to one engine](../engines.md). `tests/sim/test_engines.py`, `tests/released/test_adoption.py` and `tests/ops/test_lineage.py` check that no reply mixes two.
