@@ -21,7 +21,7 @@ def named_files(fleet: Fleet) -> tuple[set[str | None], set[str | None]]:
     """Those that servers may share, and those that are each one's own."""
     tls = [each for each in (fleet.tls, fleet.records.tls) if each]
     common = {fleet.secret_file, *fleet.other_secret_files, fleet.records.password_file, *(each.ca for each in tls)}
-    common |= {fleet.corpus, fleet.model.replies, *fleet.publish.values()}
+    common |= {fleet.corpus, fleet.model.replies, fleet.pilot and fleet.pilot.model.replies, *fleet.publish.values()}
     common |= {fleet.riders.jwks, fleet.riders.ca} if fleet.riders else set()
     return common, {path for each in tls for path in (each.cert, each.key)}
 

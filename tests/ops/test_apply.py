@@ -15,7 +15,7 @@ from draftcell.editions.edition import OWN_KEYS
 from draftcell.lab.cluster.certificates import write_secret
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.records.store import EDITION
-from draftcell.settings import CellSettings, OwnVerifier, load_fleet, save_fleet
+from draftcell.settings import CellSettings, ModelSettings, OwnVerifier, load_fleet, save_fleet
 
 pytestmark = pytest.mark.cluster
 
@@ -96,6 +96,7 @@ def test_a_bad_edit_is_refused_and_changes_nothing(tmp_path):
             ({"servers": (a, b)}, "c is still at work, so drain it before you remove it"),
             ({"servers": (a, b, replace(c, peer_port=next(fleet.ports)))}, "before you change its address"),
             ({"publish": {"ngrams": "gone.bin"}}, "on a, b, c: publish:"),
+            ({"model": ModelSettings(name="plugin:mistyped")}, "no installed package has the entry point 'mistyped'"),
             ({"corpus": "gone.jsonl"}, "gone.jsonl"),
         ]:
             refused = apply(fleet, shutil.copy(good, tmp_path / "bad.toml"), **edit)

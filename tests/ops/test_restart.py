@@ -26,6 +26,16 @@ def test_no_group_has_two_servers_of_one_cell_and_there_are_as_few_as_can_be(siz
     assert all(len({*group} & {*fleet.candidates(cell)}) <= 1 for group in plan for cell in fleet.cells)
 
 
+def test_site_disks_never_go_with_a_server_of_their_cell():
+    plain = ring(270)
+    disks = tuple(ServerSettings(name=f"d{number}", disk_only=True) for number in range(270))
+    servers = tuple(server for pair in zip(plain.servers, disks, strict=True) for server in pair)
+    fleet = replace(plain, servers=servers, cells=tuple(replace(c, site_disk=f"d{c.id}") for c in plain.cells))
+    plan = groups(fleet, cells_of(fleet, {}), [server.name for server in servers])
+    assert (len(plan), sum(map(len, plan))) == (9, 540)
+    assert all(len({*group} & {*fleet.candidates(cell)}) <= 1 for group in plan for cell in fleet.cells)
+
+
 def test_a_server_that_still_holds_a_far_cell_does_not_go_with_that_cells_servers():
     fleet, holding = ring(16), CellStatus(0, "standby", 1, False, "s0", [], "", 0, 0, 0.0)
     assert groups(fleet, cells_of(fleet, {}), ["s0", "s8"]) == [["s0", "s8"]]
@@ -39,8 +49,12 @@ def starts(fleet, names):
 
 def stopped_apart(fleet, names):
     """By their logs, each had its ports open again before the next began to drain."""
+
+    def started(name):
+        return "running as a site disk" if fleet.settings.server(name).disk_only else OPEN
+
     lines = {name: fleet.log(name).splitlines() for name in names}
-    spans = [[[line[:23] for line in lines[n] if word in line][-1] for word in ("draining", OPEN)] for n in names]
+    spans = [[[line[:23] for line in lines[n] if word in line][-1] for word in ("draining", started(n))] for n in names]
     return all(one[1] < other[0] or other[1] < one[0] for one, other in combinations(spans, 2))
 
 
@@ -88,6 +102,26 @@ def test_no_server_stops_if_its_cell_needs_it_or_it_could_not_start(tmp_path):
         fleet.kill("c")
         assert "cell 0 needs two other servers that take work" in fleet.run("restart").stderr
         assert starts(fleet, "ab") == [1, 1] and "draining" not in fleet.log("a")
+
+
+@pytest.mark.cluster
+def test_a_home_stays_up_while_its_site_disk_is_dead_and_both_restart_once_that_is_back(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        servers = (*fleet.settings.servers, replace(fleet.new_server("d"), disk_only=True))
+        fleet.write(replace(fleet.settings, servers=servers, cells=(CellSettings(id=0, home="a", site_disk="d"),)))
+        fleet.run("apply")
+        fleet.start("d")
+        until(lambda: "d" in fleet.cell("a")["standbys"] and fleet.run("status").returncode == 0)
+        with riders(fleet, ["rider"]) as times:
+            fleet.kill("d")
+            stopped = fleet.run("restart")
+            assert "all are done but a: cell 0 needs one of its site's machines, a or d" in stopped.stderr
+            fleet.start("d")
+            until(lambda: fleet.cell("d"))
+            done = fleet.run("restart", "a", "d")
+            assert done.returncode == 0, done.stderr
+        assert starts(fleet, "abc") == [2, 2, 2] and stopped_apart(fleet, "ad")
+        assert max(later - earlier for earlier, later in pairwise(times)) < 2
 
 
 @pytest.mark.cluster

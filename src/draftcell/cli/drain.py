@@ -11,7 +11,7 @@ from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_se
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AdminClient, answering
-from draftcell.net.groups import stranded
+from draftcell.net.groups import needed
 from draftcell.settings import Fleet, ServerSettings
 
 LOOK_EVERY_S = 0.1
@@ -50,17 +50,17 @@ def drain(
     sys.exit(asyncio.run(_drain(settings, named_server(settings, server), undo, erase, timeout_s)))
 
 
-async def _stranded(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> int | None:
+async def _needed(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> str:
     near = {name for names in map(fleet.candidates, fleet.cells) if server.name in names for name in names}
     answers = await admin.statuses(named_server(fleet, name) for name in near - {server.name})
-    return stranded(fleet, answering(answers), [server.name])
+    return needed(fleet, answering(answers)).get(server.name, "")
 
 
 async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, erase: bool, timeout_s: float) -> int:
     began = time.monotonic()
     async with AdminClient(fleet) as admin:
-        if not undo and (cell := await _stranded(admin, fleet, server)) is not None:
-            print(f"{server.name} was not drained: cell {cell} needs two other servers that take work", file=sys.stderr)
+        if not undo and (why := await _needed(admin, fleet, server)):
+            print(f"{server.name} was not drained: {why}", file=sys.stderr)
             return 1
         status = await admin.call("DELETE" if undo else "POST", server, "/drain")
         while status.draining:

@@ -14,7 +14,7 @@ from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
 from draftcell.net.admin_client import AbsentError, AdminClient, AdminError, answering
-from draftcell.net.groups import cells_of, groups, stranded, unready
+from draftcell.net.groups import cells_of, groups, needed, unready
 from draftcell.net.overview import overview, some
 from draftcell.records.client import opened
 from draftcell.records.lineage import decoded
@@ -116,14 +116,15 @@ class Roll:
             if again := [name for name in progress.going if name in left]:  # the last run's order may yet arrive
                 group = groups(self._fleet, self._cells, again)[0]
             await self._until_whole({}, group)
-            if (cell := stranded(self._fleet, self._up, group)) is not None:
-                raise StoppedError(f"cell {cell} needs two other servers that take work")
-            progress.going = {name: progress.starts[name] for name in group if name in self._left()}
+            left = self._left()
+            progress.going = {name: progress.starts[name] for name in group if name in left}
             await self._save()
             self._say(f"{len(self._back)} restarted, {len(left)} left; now {some(group)}")
             orders = (self._order(name) for name in progress.going)
             for error in filter(None, await asyncio.gather(*orders)):
                 raise error
+        if kept := self._unchanged():
+            raise StoppedError(f"all are done but {some(kept)}: {self._needed[kept[0]]}")
         passed = [name for name in chosen or self._answers if self._start(name) in (None, progress.starts.get(name))]
         self._progress = Progress(run=progress.run)
         await self._save()
@@ -142,6 +143,9 @@ class Roll:
         return Progress(last.begun, last.edition, last.starts, going, last.run + 1)
 
     def _left(self) -> list[str]:
+        return [name for name in self._unchanged() if name not in self._needed]
+
+    def _unchanged(self) -> list[str]:
         unchanged = (name for name, start in self._progress.starts.items() if self._start(name) == start)
         return [name for name in unchanged if name not in self._without and not self._up[name].draining]
 
@@ -195,7 +199,7 @@ class Roll:
     async def _look(self) -> None:
         self._answers = await self._admin.statuses(self._fleet.servers)
         self._up, self._seen = answering(self._answers), overview(self._fleet, self._answers)
-        self._cells = cells_of(self._fleet, self._up)
+        self._cells, self._needed = cells_of(self._fleet, self._up), needed(self._fleet, self._up)
 
     async def _save(self) -> None:
         value = msgspec.json.encode(self._progress)

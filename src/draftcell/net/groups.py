@@ -24,13 +24,14 @@ def groups(fleet: Fleet, cells: Mapping[str, set[int]], left: Collection[str]) -
 
     The ring is cut into equal arcs, each as long as a cell's candidates or longer, and a group has one of each arc.
     So there are about nine groups in a fleet of any size, and none takes more than an eighth of a pool's verifiers.
+    Site disks take at most one group more.
     """
-    names = [server.name for server in fleet.servers]
-    arcs = max(len(names) // fleet.most_candidates, 1)
-    found: list[tuple[list[str], set[int]]] = [([], set()) for _ in names]
-    for at, name in enumerate(names):
+    ring, disks = fleet.ring, [server.name for server in fleet.servers if server.disk_only]
+    arcs = max(len(ring) // fleet.most_candidates, 1)
+    found: list[tuple[list[str], set[int]]] = [([], set()) for _ in fleet.servers]
+    for at, name in enumerate(ring + disks):
         if name in left:
-            place = at * arcs % len(names) // arcs
+            place = 0 if name in disks else at * arcs % len(ring) // arcs
             group, taken = next(each for each in found[place:] + found if each[1].isdisjoint(cells[name]))
             group.append(name)
             taken |= cells[name]
@@ -43,18 +44,27 @@ def unready(fleet: Fleet, up: Up, seen: Overview, cells: Collection[int]) -> Ite
     for view in (view for view in seen.cells if view.cell in cells):
         willing = [name for name in fleet.candidates(settings[view.cell]) if name in up and not up[name].draining]
         roles = {name: cell.role for name in willing for cell in up[name].cells if cell.cell == view.cell}
+        site = [name for name in settings[view.cell].site if name in willing]
+        disks = len([name for name in site if name != view.home])
+        in_step = view.primary, *view.standbys
         if not view.serving or view.primary is None:
             yield f"cell {view.cell} is not served: {view.note}"
-        elif len(view.standbys) < min(fleet.standbys, len(willing) - 1):
+        elif len(view.standbys) < min(fleet.standbys, len(willing) - disks - 1) + disks:
             yield f"cell {view.cell} lacks a standby"
         else:
             yield from (f"{name} is catching up" for name in willing if roles.get(name) == "catching up")
+            yield from (f"{name} does not hold cell {view.cell}" for name in site if name not in in_step)
             blocked = (each for each in up[view.primary].concerns if each.cause == "records")
             yield from (f"on {view.primary}: {each.text}" for each in blocked if each.cell in (None, view.cell))
 
 
-def stranded(fleet: Fleet, up: Up, leaving: Collection[str]) -> int | None:
-    """A cell that would be left without a standby. It would call back a server that was said to be safe to stop."""
-    willing = {name for name, status in up.items() if not status.draining and name not in leaving}
-    holders = ((cell.id, {*fleet.candidates(cell)}) for cell in fleet.cells)
-    return next((cell for cell, names in holders if not names.isdisjoint(leaving) and len(names & willing) < 2), None)
+def needed(fleet: Fleet, up: Up) -> dict[str, str]:
+    """The servers that a cell could not do without, and why. It would call back one that was said to be safe."""
+    willing, found = {name for name, status in up.items() if not status.draining}, {}
+    for cell in fleet.cells:
+        for name in (candidates := fleet.candidates(cell)):
+            if len(others := willing.intersection(candidates) - {name}) < 2:
+                found[name] = f"cell {cell.id} needs two other servers that take work"
+            elif name in cell.site and others.isdisjoint(cell.site):
+                found[name] = f"cell {cell.id} needs one of its site's machines, {' or '.join(cell.site)}"
+    return found

@@ -2,14 +2,12 @@
 
 import asyncio
 import random
-import sys
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from typing import Literal
 
 import msgspec
 
-from draftcell import __version__
 from draftcell.disk.files import write_durably
 from draftcell.editions.edition import Edition, FleetFile
 from draftcell.editions.edits import address
@@ -20,6 +18,7 @@ from draftcell.records.client import opened
 from draftcell.records.lineage import Lineage, decoded, read_stamp
 from draftcell.records.store import EDITION, LINEAGE, Store, StoreError
 from draftcell.replication.context import logger
+from draftcell.server.preflight import check_model, check_program
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
 from draftcell.server.site import Launch, Site, check_site
@@ -99,7 +98,7 @@ class Keeper:
         if order == "settings":
             return msgspec.json.encode(self._edition).decode()
         if order == "restart":
-            await _check_program()
+            await check_program()
             file = FleetFile(self._file.path)
             check_site(self._launch, file.fleet(self._to_run(file)))
             self._signals.restart()
@@ -120,7 +119,10 @@ class Keeper:
             raise UserError("this is no edition")
         if (fleet := FleetFile(self._file.path).fleet(edition)).server(self._name) is None:
             return ""
-        self._site.security.read_again(fleet, check_site(self._launch, fleet).host)
+        me, model, running = check_site(self._launch, fleet), fleet.model_of(self._name), self._site.model
+        self._site.security.read_again(fleet, me.host)
+        if not me.disk_only and (model.name, model.replies) != (running.name, running.replies):
+            await check_model(model)
         await self._site.provider.prepare(fleet.riders)
         return needs_restart(self._site, fleet)
 
@@ -189,15 +191,3 @@ class Keeper:
             self._unkept = ""
         except OSError as error:
             self._unkept = f"cannot write {self._path}, so it would restart with older settings: {error.strerror}"
-
-
-async def _check_program() -> None:
-    """A server of a newer release would shut all the others out of the store."""
-    command, pipe = (sys.executable, "-P", "-m", "draftcell", "--version"), asyncio.subprocess.PIPE
-    try:
-        child = await asyncio.create_subprocess_exec(*command, stdout=pipe, stderr=asyncio.subprocess.STDOUT)
-        said = (await child.communicate())[0].decode(errors="replace").strip().rpartition("\n")[2]
-    except OSError as error:
-        said = str(error)
-    if said != __version__:
-        raise UserError(f"it runs {__version__}, but what is installed says: {said}. A new release needs `upgrade`")
