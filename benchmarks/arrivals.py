@@ -1,7 +1,7 @@
 """A server's memory while phones come and go over TLS: python benchmarks/arrivals.py [ARRIVALS] [AT_ONCE]
 
-Each phone has a name of its own, asks for one token, stays a while and leaves. A full cell has 2,400 links. Retention is at its least, so saved
-sessions level off early, and what still grows is a fault.
+Each phone has a name of its own, asks for one token, stays a while and leaves. A full cell has 2,400 links.
+Retention is at its least, so saved sessions level off early, and what still grows is a fault.
 """
 
 import asyncio
