@@ -21,7 +21,7 @@ REQUEST = wire.Request("When is the last train?", seed=2**40, max_tokens=400)
 def started(verifier=BARE, cells=(4, 4, 4), servers=5, lend=True, **keys):
     groups = [{"cell": n, "count": each} if isinstance(each, int) else each for n, each in enumerate(cells)]
     sim = fleet(
-        verifier, *(group | {"reply_tokens": [20, 120]} for group in groups), servers=servers, lend=lend, **keys
+        verifier, *({"reply_tokens": [20, 120]} | group for group in groups), servers=servers, lend=lend, **keys
     )
     sim.run_for(5)
     return sim
@@ -132,6 +132,21 @@ def test_the_last_verifiers_of_an_engine_stay_until_its_replies_end():
     assert shown + probe.tokens() == target_reply(OLD, request)
     probe.send(wire.Leave())
     sim.run_until(lambda: all(sim.machines[name].node.drained() for name in ("s0", "s1")), 15, "both to be free")
+
+
+def test_a_primary_that_is_the_last_verifier_stays_before_its_successor_has_asked_it_to():
+    sim = started(cells=({"count": 2, "reply_tokens": 3000},), servers=4)
+    switching.apply(sim, new(sim))
+    for name in "s3", "s2", "s1":
+        sim.faults.kill(sim.machines[name])()
+        sim.run_for(3)
+        sim.settle()
+    last = sim.machines["s0"].node
+    last.lender.texts.warm = lambda warm, now: {}  # as if the successor's polls were late
+    last.drain()
+    sim.run_until(lambda: last.cells[0].replica.spare, 20, "its place to be taken")
+    sim.run_for(1)
+    assert last.running_out() and not last.drained()
 
 
 @KINDS
