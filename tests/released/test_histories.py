@@ -69,7 +69,8 @@ def start(fleet, names="abc"):
     for name in names:
         fleet.start(name)
     fleet.opened()
-    until(lambda: any(len(fleet.cell(name).get("standbys", ())) == 2 for name in "abc"))
+    # `resumed` speaks to one server, so the cell must be home, and not about to go there.
+    until(lambda: len(fleet.cell("a").get("standbys", ())) == 2)
 
 
 def primary(fleet):
