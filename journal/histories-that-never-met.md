@@ -44,10 +44,12 @@ If the same request was made in both, and the engine gave two texts, the phone h
 ## What it costs
 
 - A recovery's first swap names its line. One more swap follows `retention_s` later, when the earlier lines close.
-- Each write carries the record, and so about 9 bytes for each open line. There is usually one.
+- Each write carries the record, and so 21 bytes more with the usual one open line.
+- A rank may have a third number. Decoding a write of 64 pieces took 331, 318 and 326 ns a piece, against 311, 312 and 305 before, as the best of 25 in alternating runs on a busy machine.
 - A primary whose standbys all restart while the store is down begins a line, so a doubt's marks and age start again.
 
 ## How it was checked
 
 The model got rules 1 and 2 first, and a promise that a denied reply stays denied. It no longer excuses a forgotten epoch unless two texts differ. Rules 3 and 5 concern messages and timers, which it lacks.
+That promise failed once in 40,000 histories, where a deposed primary restamped its sessions. The product already stood down there, and the model now does too.
 Seven of its stored histories had caught their mutants by cutting a prefix or by an unrecorded line, and were replaced. `tests/sim/test_wrong_dates.py` and `test_forgotten_epoch.py` run the real code.

@@ -9,7 +9,7 @@ Expiry and erasure on one renumbered clock made 18 bugs in 0.4.0, and each patch
     python -m tests.model all                    # each mutant, with the shortest history that catches it
 
 CI runs 4,000 histories, and one stored history for each mutant. The model also has rules that the product may not have yet: the disk on site, and engines' identities.
-It leaves out leases, shares, swaps that time out, edits of the fleet file, lying phones, quoting, and messages that are over 2 s late. A term's start, a merge and a folder's conversion are each one step.
+It leaves out the notes of removed cells, primaries that wake and go on, leases, shares, swaps that time out, edits of the fleet file, lying phones, quoting, and messages that are over 2 s late. A term's start, a merge and a folder's conversion are each one step.
 
 ## Converting old folders
 

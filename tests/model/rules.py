@@ -160,8 +160,12 @@ class Fleet:
         ours.void |= theirs.void
         if not self.broken("sets-uncompared"):
             self.hear(term.server, server.erasures), self.hear(server, term.server.erasures)
-        if theirs.marks.get(term.line) == CLOSED and not self.broken("no-new-line"):
-            self.see(f"own line closed, at a primary that {'can' if self.commits(term) else 'cannot'} commit")
+        closed = theirs.marks.get(term.line) == CLOSED
+        if closed and term.listed and not self.commits(term) and not self.broken("sleeper-restamps"):
+            term.server.seats[term.cell] = None
+            self.see("a primary that had slept met its own line closed")
+        elif closed and not self.broken("no-new-line"):
+            self.see("own line closed, at a primary that goes on")
             term.line = self.unique()
             ours.clocks, ours.waits = ours.clocks | {term.line: 0}, dict.fromkeys(ours.waits, (term.line, 0))
             for key, row in ours.rows.items():

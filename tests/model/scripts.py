@@ -20,6 +20,7 @@ HOLES = {
     "prefix-cuts": "recover 0 2; ask 1; token 1 0 31 0 1; old_store 0; old_disks 11 0; recover 0 0 2; reopen 1 0; "
     "seconds 5; ask 1; token 1 0 31 0 1; token 1 0 31 0 1; recover 0 0",
     "lines-unrecorded": "ask 1; token 1; old_disks 14 0; recover 0 1 0; seconds 5; ask 1; recover 0 1; ask 1",
+    "sleeper-restamps": "ask 1; token 1; recover 0 1 0; seconds 5; greet 0 1 1; ask 1; recover 0 1; ask 1",
     "no-margin": "seconds 1; takeover 0 1; ask 1; token 1; enlist 0 0 0; seconds 3",
     "unbarred": "backup; claim 0 1; old_store -1; enlist 0 0 3; unlist 0 0 2; inherit 0 1 0",
     "move-relayed": "move 1; ask 1; move 1; ask 1; old_disks 7 0; recover 0 1 3; recover 1 0; ask 1; "
