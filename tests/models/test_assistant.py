@@ -68,6 +68,14 @@ async def through_the_example(port, primary_pid):
     assert turns[0][1] != str(port)
 
 
+async def from_a_notice(port):
+    command = sys.executable, EXAMPLE / "assistant.py", "--model", SMOL, "--port", str(port)
+    assistant = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE)
+    typed = b"/notice Trains to Watford are replaced by bus 258 from stop K.\nWhich bus goes to Watford?\n"
+    shown = (await assistant.communicate(typed))[0].decode()
+    assert "[published]" in shown and "258" in shown and "[departures" not in shown, shown
+
+
 def test_tools_and_json_work_on_a_real_cell_and_through_a_failover(runner, tmp_path):
     async def run():
         port, prefix = free_ports(), f"trip-help={EXAMPLE / 'system.txt'}"
@@ -77,5 +85,6 @@ def test_tools_and_json_work_on_a_real_cell_and_through_a_failover(runner, tmp_p
             async with running("gateway", "--fleet", tmp_path / "fleet.toml", "--port", 0) as gateway:
                 await through_the_sdk(await printed(gateway, r"(http://\S+/v1)"))
             await through_the_example(port, primary_pid)
+            await from_a_notice(port + 3)
 
     runner.run(run())

@@ -10,7 +10,7 @@ from real_fleet import RealFleet, first_tokens, real_fleet, refusal, until
 from recorded import write_lines
 
 from draftcell.client import Request, RequestError, load_drafter, load_text
-from draftcell.protocol.phone import Decoding
+from draftcell.protocol.phone import Circle, Decoding
 from draftcell.settings import Fleet, ModelSettings, ServerSettings
 
 pytestmark = pytest.mark.cluster
@@ -187,3 +187,22 @@ def test_recover_without_a_server_whose_engine_was_never_compared_serves(tmp_pat
         done = fleet.run("recover", "--without", "c")
         assert done.returncode == 0, done.stderr
         asyncio.run(ride(fleet, 1, None, []))
+
+
+def test_a_new_notice_is_prefilled_before_its_first_rider_asks(tmp_path):
+    system, name = "You announce trains. " * 30, "plugin:announcer"
+
+    async def ask(fleet, rider, text):
+        async with fleet.client(rider, text=load_text(name)) as client:
+            spelled = (await client.notice()).spelled
+            reply = client.ask(Request(f"{system}{spelled}Next?", 1, 20, decoding=ENDLESS, circle=Circle(bytes(16))))
+            assert [each async for each in reply] == target(Request(f"{system}{text}Next?", 1, 20, decoding=ENDLESS))
+            return reply.cached_tokens
+
+    with real_fleet(tmp_path, "ab", model=ModelSettings(name=name), prefixes={"help": system}) as fleet:
+        cached = []
+        for number in range(2):
+            text = f"Lift {number} is closed. " * 40 + "Sorry."
+            assert fleet.run("notice", 0, text).returncode == 0
+            cached.append(asyncio.run(ask(fleet, f"rider{number}", text)))
+    assert cached == [0, len(system + text)]

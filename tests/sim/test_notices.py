@@ -5,22 +5,24 @@ from collections import Counter
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import Probe, events, fleet, running, target
+from simulated import Probe, events, fleet, running, scenario, target
 
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
 from draftcell.errors import UserError
 from draftcell.lab.check.checker import Checker
-from draftcell.lab.scenario.spec import draw_phones
+from draftcell.lab.scenario.spec import VerifierSpec, draw_phones
 from draftcell.lab.sim.cluster import as_events
+from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
+from draftcell.lab.sim.trial import Trial
 from draftcell.models import notices
 from draftcell.models.chats import chat_blocks
 from draftcell.models.standin.words import Words
 from draftcell.models.text import ChatMessage
 from draftcell.protocol import phone as wire
 from draftcell.sessions.texts import digest
-from draftcell.settings import cell_urls
+from draftcell.settings import ControlSettings, cell_urls
 
 CACHED = {"max_batch": 8, "fixed_ms": 20, "prefill_token_ms": 0.5}
 SYSTEM = "You help riders of Harrow Transit. " * 40
@@ -225,3 +227,23 @@ def test_a_notice_is_the_same_however_it_was_saved():
     plain = notices.checked(b'{"text": "a\\nb", "tools": [{"name": "x"}]}')
     nested = b'\xef\xbb\xbf{"text": " a\\r\\nb\\r\\n", "tools": [{"type": "function", "function": {"name": "x"}}]}'
     assert notices.checked(nested) == plain
+
+
+def test_a_hubs_workers_prefill_their_stations_notice_once():
+    riders = {"count": 1, "join_s": 900, "cell": 3, "cells": 2}
+    plan = replace(scenario(riders, stations=[{"server": 0, "cells": [3, 4]}]), verifier=VerifierSpec(**CACHED))
+    sim = Trial(plan, ControlSettings(), Hardware(workers=2), 1)
+    for cell in 3, 4:
+        publish(sim, CLOSED, cell=cell)
+        probe = Probe(sim, cell=cell)
+        probe.ask(wire.Request("?", cell, 2, prefix=(CLOSED,)))
+        probe.finish()
+    assert len(sim.primary(3).nodes) == 2 and prefilled(sim)[0, digest(CLOSED)] == Words().count(CLOSED)
+
+
+def test_riders_who_move_finish_with_their_old_notice_and_go_on_with_the_new_cells():
+    riders = {"count": 8, "move_s": [3, 6], "reply_tokens": [50, 150]}
+    sim = fleet(CACHED, riders, {"cell": 1, "count": 2}, notice_bytes=1000, notice_every_s=5, lend=True)
+    sim.run_for(20)
+    checker = sim.conclude()
+    assert sum(bool(reply.moves) for reply in checker.replies.values()) > 8

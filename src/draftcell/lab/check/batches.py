@@ -8,6 +8,7 @@ from math import inf, sqrt
 from draftcell.lab.check.events import Batch, BatchJob
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import VerifierSpec
+from draftcell.sessions.texts import DIGEST_CHARS
 
 ROUNDING_S = 1e-5
 JITTER_DEVIATIONS = 6  # by which the mean of the draws may fall short
@@ -77,7 +78,9 @@ class Batches:
 
 def _mismatch(batch: Batch, jobs: list[BatchJob]) -> str:
     checked = [job for job in jobs if job.position is not None]
-    if len(jobs) != batch.sequences or len({job.name for job in jobs}) != len(jobs):
+    # A notice goes by its digest, and is prefilled again after another prefix, or for a rider who brings it along.
+    names = [job.name for job in jobs if job.position is not None or len(job.name) != DIGEST_CHARS]
+    if len(jobs) != batch.sequences or len(set(names)) != len(names):
         return f"did not list {batch.sequences} different jobs"
     if any(job.yielded for job in jobs if job.position is None):
         return "yielded tokens for a job that it only prefilled"
