@@ -247,3 +247,12 @@ def test_riders_who_move_finish_with_their_old_notice_and_go_on_with_the_new_cel
     sim.run_for(20)
     checker = sim.conclude()
     assert sum(bool(reply.moves) for reply in checker.replies.values()) > 8
+
+
+def test_a_mark_that_a_rider_types_stays_text():
+    sim = quiet()
+    notice, app = publish(sim, CLOSED), App(sim)
+    typed = app.notice().spelled
+    for said in notices.Notice(), replace(notice, text=None):
+        app.ask(said, typed)
+        assert app.reply() == target(chat(notice if said.version else said, typed))

@@ -91,15 +91,14 @@ class Composer:
         return request
 
     def _noticed(self, blocks: list[str], charge: Charge) -> list[str]:
-        """With the first mark of a notice replaced by its text."""
-        for place, block in enumerate(blocks):
-            if NOTICE_MARK in block and (mark := MARKED.search(block)):
-                charge(REQUEST_S)
-                if (notice := self.find_notice(mark[1])) is None:
-                    raise UnknownNoticeError("that notice is another cell's, or has expired; ask with the current one")
-                blocks[place] = block[: mark.start()] + self.openings.escaped(notice) + block[mark.end() :]
-                charge(len(blocks[place]) * READ_BYTE_S)
-                break
+        """A mark counts only in the first block after any named prefix. In a chat, a rider's words are never there."""
+        place = int(len(blocks) > 1 and blocks[0] in self._named().texts.values())
+        if mark := MARKED.search(block := blocks[place]):
+            charge(REQUEST_S)
+            if (notice := self.find_notice(mark[1])) is None:
+                raise UnknownNoticeError("that notice is another cell's, or has expired; ask with the current one")
+            blocks[place] = block[: mark.start()] + self.openings.escaped(notice) + block[mark.end() :]
+            charge(len(blocks[place]) * READ_BYTE_S)
         return blocks
 
     def _blocks(self, phone: str, ask: Compose, stored: dict[str, str], charge: Charge) -> Iterator[str]:
