@@ -61,4 +61,6 @@ def test_the_command_reaches_every_cell_of_a_hub_and_its_notice_outlasts_a_power
             fleet.start(name)
         assert fleet.run("notice", "harrow", "--timeout-s", 60).stdout.count(TEXT) == 2
         assert asyncio.run(answered_from(fleet, TEXT, cell=1))
+        file.write_text("\n")
+        assert "the old notice stays" in fleet.run("notice", "harrow", "--file", file).stderr
         assert fleet.run("notice", "watford", "x").returncode == 2

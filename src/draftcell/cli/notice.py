@@ -64,6 +64,8 @@ def notice(
     body = None
     if text is not None or file or tools or clear:
         text = read_text(file) if file else (text or "").encode(errors="replace").decode()
+        if not (text.strip() or tools or clear):  # as a failed export leaves
+            raise UserError(f"{file or 'TEXT'}: it is empty, so the old notice stays; --clear takes it down")
         checked(body := msgspec.json.encode(Posting(text, _tools(tools) if tools else [])))
     sys.exit(asyncio.run(_call(settings, cells, body, time.monotonic() + timeout_s)))
 

@@ -6,8 +6,9 @@ from msgspec import Meta, Struct
 
 from draftcell.gateway.errors import bad_field
 from draftcell.models.text import ChatMessage, Tool, ToolCall
+from draftcell.models.tools import TOOL_NAME
 
-Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.-]{1,64}\Z")]
+Name = Annotated[str, Meta(pattern=TOOL_NAME)]
 
 
 class Strict(Struct, kw_only=True, forbid_unknown_fields=True):

@@ -1,5 +1,6 @@
 """A cell's notice: the text and the tools that its operator has published for every request there to begin with."""
 
+import re
 from hashlib import sha256
 from typing import Any
 
@@ -8,7 +9,7 @@ from msgspec import Struct
 
 from draftcell.errors import UserError
 from draftcell.models.text import Tool
-from draftcell.models.tools import tool_grammar
+from draftcell.models.tools import TOOL_NAME, tool_grammar
 from draftcell.protocol.limits import MAX_NOTICE_BYTES
 from draftcell.protocol.phone import NOTICE_MARK, SESSION_ID_BYTES
 
@@ -54,8 +55,8 @@ def checked(body: bytes) -> str:
         raise UserError(f'a notice must be JSON like {{"text": "...", "tools": [...]}}: {error}') from None
     if (size := len(posting.text.strip().encode()) + len(msgspec.json.encode(tools)) * bool(tools)) > MAX_NOTICE_BYTES:
         raise UserError(f"the notice and its tools have {size} bytes, and may have {MAX_NOTICE_BYTES}")
-    if len({tool.name for tool in tools} - {""}) < len(tools):
-        raise UserError("tools must each have a name of their own")
+    if len({tool.name for tool in tools if re.match(TOOL_NAME, tool.name)}) < len(tools):
+        raise UserError("tools must each have a name of their own, of up to 64 letters, digits, _ . or -")
     if tools:
         tool_grammar(tools)  # which raises for a schema that no phone could use
     return saved.decode()

@@ -14,6 +14,7 @@ from draftcell.models.schemas import enforceable, misread
 from draftcell.models.text import ChatMessage, Tool, ToolCall
 from draftcell.protocol.limits import MAX_PROMPT_BYTES
 
+TOOL_NAME = r"^[A-Za-z0-9_.-]{1,64}\Z"
 OPEN = "<tool_call>"
 CLOSE = "}\n</tool_call>"
 MARKERS = (OPEN, "</tool_call>", "<tool_response>", "</tool_response>")
