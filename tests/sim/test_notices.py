@@ -152,13 +152,16 @@ def test_riders_share_the_prefix_the_notice_and_its_tools_and_find_the_next_one_
     sim = quiet()
     for round_, text in enumerate((CLOSED, OPEN)):
         notice, apps = publish(sim, text, TOOLS), [App(sim, f"app{round_}{number}") for number in range(4)]
-        since_s = sim.now_s + 0.01
+        sim.run_for(0.2)
+        since_s = sim.now_s
         for number, app in enumerate(apps):
             app.ask(app.notice(text=number % 2 == 0))
         assert all(app.reply() == target(chat(notice)) for app in apps)
-        tokens = sum(count for (server, _), count in prefilled(sim, since_s).items() if server == 0)
-        whole = Words().count(chat(notice).text)
-        assert tokens < 40 if round_ else whole <= tokens < whole + 40
+        sim.run_for(3)
+        counts, whole = prefilled(sim, since_s), Words().count(chat(notice).text)
+        for server in range(3):
+            tokens = sum(count for (each, _), count in counts.items() if each == server)
+            assert tokens < 100 if round_ else tokens < whole + 100 and (server or whole <= tokens)
 
 
 def test_a_notice_that_a_rider_has_altered_or_that_is_another_cells_is_not_shared():

@@ -37,7 +37,7 @@ from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.greeting import VERSION, Greeting
-from draftcell.protocol.lending import Borrow, Lent, Need, Offer, Warm
+from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Rank, Warm
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
@@ -365,6 +365,8 @@ class Node:
             stock.starting = resources.starting()
             self._send(sender.name, stock)
             resources.loop.wake()
+        elif isinstance(message, Foresee):
+            resources.prefill.ahead.add(message.request, Rank(message.rank), self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:
             if isinstance(message, Offer | Lent):
                 resources.loop.catch_up()

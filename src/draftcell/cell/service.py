@@ -34,8 +34,10 @@ from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
 from draftcell.ports import Network
+from draftcell.protocol.lending import Foresee, Rank
 from draftcell.protocol.limits import FLOOR_SHARE, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
+from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.settings import CellSettings, Fleet, ModelSettings
@@ -152,6 +154,7 @@ class Service:
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self.engines = engines.Engines(placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
+        self.session_manager.board.tell_helpers = self._foretell
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard)
         self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
@@ -249,6 +252,14 @@ class Service:
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         thin = self.scheduler.controller.reserves.thin
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, thin)
+
+    def _foretell(self, request: Request) -> None:
+        """Helpers that check its riders prefill the new notice at once, and the other standbys when they are idle."""
+        standbys = [member.name for member in self.primary.membership.record.standbys]
+        for helper in self.helpers.up():
+            if helper.sessions or helper.name in standbys:
+                rank = Rank.NEW if helper.sessions else Rank.SPARE
+                self._context.send(helper.name, Foresee(self._context.cell, request, rank))
 
     def _seated(self) -> Iterable[Seat]:
         return (seat for seat in self.scheduler.seats.by_phone.values() if seat.interrupted or seat.connection)

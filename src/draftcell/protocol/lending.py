@@ -71,6 +71,13 @@ class Warm(Message):
     kept: bool = False  # it must not stop, since running replies may have too few other verifiers of its engine
 
 
+class Foresee(Message):
+    """The cell's requests are about to begin like this one, since its notice has changed."""
+
+    request: Request
+    rank: RankCode
+
+
 class Stock(Message):
     """All that a helper holds of the cell, and what more it could do."""
 
@@ -124,4 +131,4 @@ class Lent(Message):
     more: bool = False  # those after the last verdict will be answered later
 
 
-AboutLending = Need | Offer | Borrow | Lent | Warm | Stock
+AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Foresee

@@ -1,6 +1,7 @@
 """The parts that together describe one verifier's cache, for those who need them all."""
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
+from draftcell.engine.prefill.ahead import Ahead
 from draftcell.engine.prefill.budget import CacheBudget
 from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.pace import PrefillPace
@@ -30,6 +31,7 @@ class Prefill:
         self.objection, self.at_hand = verifier.objection, verifier.at_hand
         self.cache = Cache(verifier)
         self.queue = PrefillQueue(self.cache)
+        self.ahead = Ahead(verifier, self.cache, self.queue)
         self.budget = CacheBudget(self.cache)
         self.pace = PrefillPace(cost, verifier.max_batch_tokens)
         self._refresh_at = 0.0
@@ -58,6 +60,7 @@ class Prefill:
         self.cache.close(text, now)
 
     def tick(self, now: float) -> None:
+        self.ahead.tick(now)
         if now >= self._refresh_at:
             self._refresh_at = now + REFRESH_EVERY_S
             self.cache.sweep(now)

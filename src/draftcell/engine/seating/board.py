@@ -6,12 +6,11 @@ primary keeps touching it. Phones hear of it once it is saved and prefilled.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.json import encode as json
 
-from draftcell.engine.prefill.text import CachedText
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
 from draftcell.models import notices
@@ -27,15 +26,13 @@ PREFILL_WITHIN_S = 3.0  # after which phones hear of it anyway
 FRESH_PART = 1 / 3  # of the retention
 
 
-@dataclass
-class Arrival:
+class Arrival(NamedTuple):
     """A version that is saved, and is being prefilled."""
 
     notice: Notice
     done: Callable[[str], object]
     until: float
-    reading: int = 0  # requests that the verifier has yet to look over
-    texts: list[CachedText] = field(default_factory=list)
+    requests: list[Request]
 
 
 class Board:
@@ -44,13 +41,14 @@ class Board:
     def __init__(self, scheduler: CellScheduler, openings: Openings) -> None:
         self.current = Notice()
         self.openings = openings
+        self.closed = False  # with its epoch
+        self.tell_helpers: Callable[[Request], object] = lambda request: None
         self._scheduler = scheduler
         self._table = scheduler.primary.table
-        self._prefill = scheduler.placement.prefill
+        self._ahead = scheduler.placement.prefill.ahead
         self._now = 0.0  # at the last tick
         self._latest: Session | None = None
         self._stale = True  # another copy may have brought versions
-        self.closed = False
         self._arrivals: list[Arrival] = []
 
     def publish(self, saved: str, done: Callable[[str], object]) -> None:
@@ -61,9 +59,8 @@ class Board:
 
     def posted(self, with_text: bool) -> bytes:
         notice = self.current
-        return encode(
-            Posted(notice.version, notice.text if with_text or not notice.text else None, json(notice.tools).decode())
-        )
+        text = notice.text if with_text or not notice.text else None
+        return encode(Posted(notice.version, text, json(notice.tools).decode()))
 
     def find(self, version: str) -> Notice | None:
         """A request names it, so it is kept for that request's retries too."""
@@ -81,15 +78,14 @@ class Board:
             self._load()
         if self._latest is not None:
             self._keep(self._latest)
-        while self._arrivals and self._ready(self._arrivals[0], now):
-            self._drop(arrival := self._arrivals.pop(0))
-            self.current = arrival.notice
+        for arrival in list(self._arrivals):
+            if now < arrival.until and any(map(self._ahead.pending, arrival.requests)):
+                break
+            self.current = self._arrivals.pop(0).notice
             arrival.done("")
 
     def close(self) -> None:
         self.closed = True
-        while self._arrivals:
-            self._drop(self._arrivals.pop())
 
     def _load(self) -> None:
         versions = sorted(self._table.owned_by({owner(OPERATOR)}), key=lambda session: session.rank)
@@ -119,22 +115,8 @@ class Board:
 
     def _arrive(self, notice: Notice, done: Callable[[str], object]) -> None:
         self.openings.add(notice)
-        self._arrivals.append(arrival := Arrival(notice, done, self._now + PREFILL_WITHIN_S))
-        for request in self.openings.expected(notice) if self._prefill.needed else ():
-            arrival.reading += 1
-            self._scheduler.verifier.vet(request.laid_out(), partial(self._warm, arrival, request))
-
-    def _warm(self, arrival: Arrival, request: Request, objection: str, seconds: float) -> None:
-        """It waits as a new rider's prompt does, so it takes only the time that running replies can spare."""
-        arrival.reading -= 1
-        if not objection and any(arrival is each for each in self._arrivals):
-            key = b"notice " + bytes.fromhex(notices.version_of(request.text))
-            arrival.texts.append(text := self._prefill.cache.open(key, request))
-            self._prefill.queue.add(text, Rank.NEW, self._now + text.missing() / self._prefill.pace.tokens(1))
-
-    def _ready(self, arrival: Arrival, now: float) -> bool:
-        return now > arrival.until or not (arrival.reading or any(text.missing() for text in arrival.texts))
-
-    def _drop(self, arrival: Arrival) -> None:
-        for text in arrival.texts:
-            self._prefill.close(text, self._now)
+        requests = list(self.openings.expected(notice))
+        self._arrivals.append(Arrival(notice, done, self._now + PREFILL_WITHIN_S, requests))
+        for request in requests:
+            self._ahead.add(request, Rank.NEW, self._now)
+            self.tell_helpers(request)
