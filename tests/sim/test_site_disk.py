@@ -6,7 +6,7 @@ from planted import BUGS, planted
 from sim.test_expiry_by_line import QUIET
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
-from simulated import LONG, Probe, epochs, events, flowing, longest_gap_s, running, scenario
+from simulated import LONG, Probe, epochs, events, fleet, flowing, longest_gap_s, running, scenario
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.served import served_by
@@ -37,7 +37,7 @@ def leaders(sim):
 
 
 def test_a_cut_costs_one_short_wait_and_no_epoch():
-    sim = sited()
+    sim = sited(fixed_ms=20)
     assert sim.record(0).site == SITE and len(sim.record(0).standbys) == 3
     cut_s, heal = sim.now_s, cut(sim)
     sim.run_for(15)
@@ -47,7 +47,23 @@ def test_a_cut_costs_one_short_wait_and_no_epoch():
     Probe(sim).ask(LONG)  # with no vouch
     heal()
     sim.settle()
-    assert longest_gap_s(sim, cut_s) < 1 and epochs(sim) == 1 and not sim.primary().status(0).site_alone
+    assert longest_gap_s(sim, cut_s) < 0.3 and epochs(sim) == 1 and not sim.primary().status(0).site_alone
+    sim.conclude()
+
+
+def test_a_site_takes_back_its_lent_sessions_in_time_and_goes_on_admitting():
+    verifier = {"max_batch": 8, "fixed_ms": 20, "prefill_token_ms": 0.5}
+    riders = {"count": 40, "prompt_bytes": 1200, "reply_tokens": 3000, "join_s": [0, 8]}
+    sim = fleet(
+        verifier, riders, riders | {"cell": 0, "count": 4, "join_s": 20}, servers=5, lend=True, stations=STATIONS
+    )
+    sim.run_for(14)
+    placement = sim.primary().node.cells[0].service.scheduler.placement
+    assert placement.away
+    heal = cut(sim)
+    sim.run_for(10)
+    assert not placement.away and len(flowing(sim)) == 44
+    heal()
     sim.conclude()
 
 
@@ -145,9 +161,9 @@ def test_a_site_that_loses_both_machines_waits_until_an_operator_declares_them_o
 
 def test_a_reload_takes_the_disk_away_and_gives_it_back():
     sim = sited()
-    fleet = sim.fleet
-    for cells in (replace(fleet.cells[0], site_disk=None),), fleet.cells:
-        sim.reload(replace(fleet, cells=cells))
+    before = sim.fleet
+    for cells in (replace(before.cells[0], site_disk=None),), before.cells:
+        sim.reload(replace(before, cells=cells))
         sim.run_for(3)
         assert sim.record(0).site == cells[0].site and (DISK in sim.record(0).names) == bool(cells[0].site)
     assert epochs(sim) == 1
@@ -317,9 +333,9 @@ def the_site_has_not_heard_of_a_reload_that_takes_its_disk_away():
     history = Sited()
     history.away()
     sim = history.sim
-    fleet = replace(sim.fleet, cells=(replace(sim.fleet.cells[0], site_disk=None),))
+    edited = replace(sim.fleet, cells=(replace(sim.fleet.cells[0], site_disk=None),))
     for name in sim.machines.keys() - SITE:
-        sim.machines[name].node.reload(fleet)
+        sim.machines[name].node.reload(edited)
     old = history.backups()[DISK]
     sim.run_for(3)
     history.site_alone()

@@ -373,7 +373,8 @@ class Primary:
             membership.retired = []
         if self.doubt.missing and not all(record.unmerged for record in membership.binding):
             return  # a successor would not know of the doubt
-        confirmed = quorum.confirmed(followers, membership.binding, self.in_sync.joining, self.in_sync.late)
+        joining, late = self.in_sync.joining, self.in_sync.late
+        confirmed = quorum.confirmed(followers, membership.binding, joining, late, self.site.slow())
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self.released, self.fresh_at, _, release, _, self._barred = held.popleft()
             if release is not None:

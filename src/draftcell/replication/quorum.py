@@ -5,10 +5,10 @@ late standby if it has all the others and the reserve, which must be one server 
 server of the record then hold every write between them, and the primary can release nothing once those two have moved
 on to a later epoch.
 
-Where the record names a site, a write also needs one of the site's two, and with both it may skip all who are late.
+Where the record names a site, a write also needs one of the site's two, and with both it may skip all who are slow.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.follower import Follower
@@ -16,7 +16,9 @@ from draftcell.replication.follower import Follower
 Followers = dict[str, Follower]
 
 
-def confirmed(followers: Followers, records: list[Record], joining: list[Member], late: Collection[str]) -> int:
+def confirmed(
+    followers: Followers, records: list[Record], joining: list[Member], late: Iterable[str], slow: Collection[str] = ()
+) -> int:
     """The last write that may be released, whichever of the records is in the store. The first is the known one."""
     awaited = [*joining, *(member for record in records for member in record.standbys)]
     seq = _least(followers, awaited)
@@ -26,8 +28,8 @@ def confirmed(followers: Followers, records: list[Record], joining: list[Member]
         if backed and all(record.skips for record in listing):
             reserves = [record.reserve for record in listing if record.reserve is not None]
             seq = max(seq, _least(followers, [member for member in (*awaited, *reserves) if member.name != name]))
-    if late and on_site(followers, records):
-        seq = max(seq, _least(followers, [m for m in awaited if m.name in records[0].site or m.name not in late]))
+    if slow and on_site(followers, records):
+        seq = max(seq, _least(followers, [m for m in awaited if m.name in records[0].site or m.name not in slow]))
     for record in records:
         if record.site and record.primary.name not in record.site:
             seq = min(seq, max((_least(followers, [member]) for member in record.on_site), default=0))

@@ -16,7 +16,7 @@ from draftcell.protocol.peer import Member
 from draftcell.replication import quorum
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
-from draftcell.replication.timing import ABSENT_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
@@ -34,6 +34,19 @@ class Site:
         """The two servers, one of which must confirm each write, unless this is one of them."""
         site = next((record.site for record in self._primary.membership.binding if record.site), ())
         return () if self._context.me.name in site else site
+
+    def slow(self) -> list[str]:
+        """Those whom the site's two need not wait for, which is well before they are late.
+
+        An ack that a cut had held for longer would begin a wait that the cut does not excuse, and a lent session needs
+        that time to come home.
+        """
+        context, in_sync = self._context, self._primary.in_sync
+        if not self._primary.membership.record.site:
+            return []
+        since, trip_s = context.clock.time() - HEARTBEAT_S, context.longest_round_trip_s
+        owing = (name for name, each in in_sync.followers.items() if each.owes_since < since - trip_s([name]))
+        return [*in_sync.late, *owing]
 
     def admits(self, follower: Follower) -> bool:
         """Whether acks and the record may count on that process."""
