@@ -2,6 +2,7 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from draftcell.lab.report.report import assess
 from draftcell.lab.scenario.spec import Scenario, fleet_for
@@ -64,8 +65,18 @@ def test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s():
     assert report.held and not report.handovers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers-with-long-prompts.md")
-@pytest.mark.parametrize("scarce", [{"prefill_token_ms": 0.15, "cache_tokens": 200_000}, {"cache_tokens": 20_000}])
+TINY_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers-with-long-prompts.md")
+SLOW_PREFILL = {"prefill_token_ms": 0.15, "cache_tokens": 200_000}
+
+
+def test_a_quiet_cells_long_prompts_start_nearly_as_soon_as_in_one_process():
+    scenario = hub([40, 3], 12, CACHE | SLOW_PREFILL | {"fixed_ms": 30})
+    scenario = replace(scenario, phones=(scenario.phones[0], replace(scenario.phones[1], prompt_bytes=(8000, 12_000))))
+    alone, shared = (simulate(scenario, ControlSettings(), hardware=Hardware(cores=cores)) for cores in (1, 4))
+    assert shared.held and not shared.refusals and shared.first_token_s.max < 2 * alone.first_token_s.max
+
+
+@pytest.mark.parametrize("scarce", [SLOW_PREFILL, pytest.param({"cache_tokens": 20_000}, marks=TINY_CACHE)])
 def test_long_prompts_get_as_much_from_workers_as_from_one_process(scarce):
     scenario = hub([60, 15, 3, 15], 10, CACHE | scarce, {"prompt_bytes": [500, 4000]})
     alone, shared = (simulate(scenario, ControlSettings(), hardware=Hardware(cores=cores)) for cores in (1, 4))

@@ -15,7 +15,7 @@ from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
 from draftcell.verifier.messages import Demand
 from draftcell.verifier.owner import Owner
-from draftcell.verifier.shares import cache_shares, round_batches, time_shares
+from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
 
 PREFIX = ("Be brief. " * 20,)
 
@@ -151,6 +151,20 @@ def test_time_follows_sessions(sessions, shares, batches):
 )
 def test_the_cache_goes_to_sessions_then_claims_then_newcomers(wants, rooms):
     assert cache_shares([Demand(wants=each) for each in wants], 100) == rooms
+
+
+def test_room_for_one_new_text_goes_to_the_worker_that_has_refused_the_most():
+    demands = [Demand(wants=(40, 40, 55), refusals=1), Demand(wants=(40, 40, 60), refusals=9)]
+    assert cache_shares(demands, 100) == [40, 60]
+
+
+def test_an_heirs_idle_workers_count_on_time_by_the_text_that_each_would_inherit():
+    assert time_shares([Demand(wants=(0, 750, 750)), Demand(wants=(0, 250, 250))]) == [0.75, 0.25]
+
+
+@pytest.mark.parametrize(("prefill", "bears", "speedup"), [(0, 1, 4), (0.5, 1, 2.5), (1, 1, 1), (0, 0, 1)])
+def test_unused_time_for_prefill_is_lent_as_far_as_the_lenders_deadlines_bear_it(prefill, bears, speedup):
+    assert prefill_speedup([Demand(prefill=1), Demand(prefill=prefill, bears=bears)], 0, [0.25, 0.75]) == speedup
 
 
 def test_an_idle_worker_gives_up_text_that_it_only_keeps_warm():

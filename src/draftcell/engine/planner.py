@@ -109,7 +109,8 @@ class BatchPlanner:
             slots = 2 * texts
         spare_s, slots = spare_s - top_ups * cost.prefill_token_s, min(slots, space.slots - owed)
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []
-        self._most_drafted = 0 if bare else self._for_drafts(line, top_ups + sum(job.prefill for job in jobs))
+        prefill_s = top_ups * cost.prefill_token_s + pace.queued_s(sum(job.prefill for job in jobs))
+        self._most_drafted = 0 if bare else self._for_drafts(line, prefill_s)
         self._look_at = starts_at + LOOK_EVERY_S * (owed < cost.max_batch)
         return jobs, guests, due
 
@@ -167,13 +168,13 @@ class BatchPlanner:
             self._prefilled_at = starts_at + checks_s
         return jobs
 
-    def _for_drafts(self, line: Line, prefilled: int) -> int:
+    def _for_drafts(self, line: Line, prefill_s: float) -> int:
         """The tokens that can be checked without pushing a turn past the longest wait."""
         cost = self._cost
         if not cost.per_token_s:
             return NO_LIMIT
         spare_s = 0.0 if line.behind(cost.max_batch) else line.spare_s(cost.max_batch, cost.batch_s(), paced=False)
-        return ceil(min(max(spare_s - prefilled * cost.prefill_token_s, self._least_s) / cost.per_token_s, NO_LIMIT))
+        return ceil(min(max(spare_s - prefill_s, self._least_s) / cost.per_token_s, NO_LIMIT))
 
     def _prefills(self, spare_s: float, slots: int, kept: int, space: Space) -> list[Job]:
         """So many of the batch's tokens are `kept` for its turns, up to three quarters."""
@@ -181,14 +182,14 @@ class BatchPlanner:
         spare_s = max(spare_s, self._least_s if queue.waiting[Rank.URGENT] else 0.0)
         if space.now < pace.brief_until and not queue.waiting[Rank.URGENT]:
             spare_s = min(spare_s, pace.unhurried_s(space.now))
-        tokens = min(pace.chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
+        tokens = min(pace.queued_chunk(spare_s), max(space.tokens - kept, space.tokens // 4, 1))
         jobs: list[Job] = []
         speed = pace.speed
         sharing = may_host(speed, speed)  # with longer batches, a failover has no slack to give prompts
         for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:
                 jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space, sharing)
-        pace.spare_s = spare_s - sum(job.prefill for job in jobs) * self._cost.prefill_token_s
+        pace.spare_s = spare_s - pace.queued_s(sum(job.prefill for job in jobs))
         return jobs
 
     def _turns(

@@ -33,12 +33,17 @@ class Demand(Struct, frozen=True):
     room: int = 0  # the most of the cache that it may fill until it has the answer
     wants: tuple[int, int, int] = (0, 0, 0)  # of the cache, as `CacheBudget.wanted_limits` gives them
     probe: bool = False  # it asks for the verifier to be measured again
+    refusals: int = 0  # for lack of cache, since it last had room
+    prefill: float = 0.0  # the part of a chunk that its waiting text would fill
+    bears: float = 1.0  # the part of a chunk of others' prefill that its deadlines leave time for
 
 
 class Terms(Struct, frozen=True):
     slots: int  # in a slice
     costs_s: tuple[float, float, float, float]  # of a slice: fixed, and by sequence, drafted token and prefilled token
     most_prefill: int
+    share: float
+    prefill_speedup: float
     room: int
     slow: bool
     patience_s: float

@@ -11,7 +11,7 @@ from draftcell.models.base import Verified, Verifier
 from draftcell.ports import Clock, Timer
 from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
-from draftcell.verifier.shares import cache_shares, round_batches, time_shares
+from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
 
 LINGER_PART = 0.25  # of a batch's fixed cost
 LONGEST_LINGER_S = 0.01
@@ -65,6 +65,8 @@ class Owner:
             slots=max(int(cost.max_batch * batches * share), min(cost.max_batch, 2)),
             costs_s=(cost.fixed_s * batches, *by_size_s),
             most_prefill=max(int(min(cost.most_prefill, self._verifier.max_batch_tokens * batches) * share), 1),
+            share=share,
+            prefill_speedup=prefill_speedup(self._demands, worker, [min(each, 1 / batches) for each in shares]),
             room=self._room(worker),
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from draftcell.control.estimates.cost import DELAY_SMOOTHING, VerifierCost
-from draftcell.engine.prefill.state import Prefill
+from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.runner import BatchRunner
 from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, Verified, Verifier
 from draftcell.models.text import Text
@@ -72,10 +72,11 @@ class SliceCost(VerifierCost):
         self.terms = terms
         self.max_batch = self.largest = terms.slots
         self.fixed_s, self.per_sequence_s, self.per_token_s, self.prefill_token_s = terms.costs_s
+        self.share, self.prefill_speedup = terms.share, terms.prefill_speedup
 
     def observe(self, sequences: int, drafted: int, seconds: float, prefilled: int = 0) -> None:
         self.busy_s += seconds
-        self.prefill_s += min(prefilled * self.prefill_token_s, seconds)
+        self.prefill_s += min(prefilled * self.prefill_token_s / self.prefill_speedup, seconds)
         overrun = seconds / self.predict(sequences, drafted, prefilled) - 1
         self._overrun += DELAY_SMOOTHING * (min(max(overrun, 0.0), 1.0) - self._overrun)
 
@@ -152,8 +153,12 @@ class SharedVerifier:
         if self._forgotten:  # before the room that they took is given up
             self._send([])
         cache, probe, self.wants_probe = self.prefill.cache, self.wants_probe, False
-        room, wanted = max(cache.limit, cache.promised), self.prefill.budget.wanted_limits(now)
-        self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe))
+        room, budget, pace = max(cache.limit, cache.promised), self.prefill.budget, self.prefill.pace
+        chunk = pace.chunk(pace.chunk_s)
+        prefill = min(sum(self.prefill.queue.tokens(rank, chunk) for rank in PRESSING) / chunk, 1.0)
+        bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
+        wanted = budget.wanted_limits(now)
+        self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears))
 
     def adopt(self, terms: Terms) -> None:
         """The room for sessions that it has admitted is never given up."""

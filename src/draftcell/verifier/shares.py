@@ -12,13 +12,29 @@ def time_shares(demands: Sequence[Demand]) -> list[float]:
     """In proportion to sessions, so that a round of turns takes as long in every cell.
 
     Each worker admits what its own share can carry, and so together they admit what the verifier can. One that leads
-    no rider counts on an equal share at least, since all may inherit a cell at once. None is kept idle for it.
+    no rider counts on what it would have if all inherited their cells at once: its part of the text that the cache has
+    been asked to hold, or else an equal part. No time is kept idle for it.
     """
-    equal = 1 / len(demands)
     sessions = [demand.sessions + demand.guests for demand in demands]
-    weights = [count and max(count, LEAST_PART * equal * sum(sessions)) for count in sessions]
-    shares = [weight / max(sum(weights), 1) for weight in weights]
-    return [share if demand.sessions else max(share, equal) for share, demand in zip(shares, demands, strict=True)]
+    weights = [count and weight for count, weight in zip(sessions, _at_least(sessions), strict=True)]
+    texts = _at_least([demand.wants[1] for demand in demands])
+    shares = [(weight / max(sum(weights), 1), text / sum(texts)) for weight, text in zip(weights, texts, strict=True)]
+    return [both[0] if demand.sessions else max(both) for both, demand in zip(shares, demands, strict=True)]
+
+
+def _at_least(counts: Sequence[int]) -> list[float]:
+    return [max(count, LEAST_PART * sum(counts) / len(counts), 1) for count in counts]
+
+
+def prefill_speedup(demands: Sequence[Demand], worker: int, shares: Sequence[float]) -> float:
+    """Workers lend the time for prefill that they cannot fill to those that can, as far as their deadlines bear it.
+    Otherwise a quiet cell's long prompt would have only that cell's small share."""
+    if demands[worker].prefill < 1:
+        return 1.0
+    parts = list(zip(demands, shares, strict=True))
+    lent = max(1 - sum(demand.prefill * share for demand, share in parts), 0.0)
+    bearable = min((demand.bears for demand in demands if demand.prefill < 1), default=0.0)
+    return 1 + bearable * lent / sum(share for demand, share in parts if demand.prefill == 1)
 
 
 def round_batches(shares: Sequence[float], batch_s: float) -> int:
@@ -30,9 +46,12 @@ def cache_shares(demands: Sequence[Demand], tokens: int) -> list[int]:
     """Every worker's first want is met before any second one, and so on. The rest is divided equally.
 
     The smallest of a kind go first. Were all to go a little short, none would have room for a whole new text.
+    But room for a new text goes to the worker that has refused the most since it last had any. So each rider has the
+    same chance, and the room is soon taken.
     """
     rooms = [0] * len(demands)
-    for wanted in zip(*(demand.wants for demand in demands), strict=True):
-        for worker in sorted(range(len(demands)), key=wanted.__getitem__):
+    held, claimed, new = zip(*(demand.wants for demand in demands), strict=True)
+    for wanted, order in (held, held), (claimed, claimed), (new, [-demand.refusals for demand in demands]):
+        for worker in sorted(range(len(demands)), key=order.__getitem__):
             rooms[worker] += max(min(wanted[worker] - rooms[worker], tokens - sum(rooms)), 0)
     return [room + (tokens - sum(rooms)) // len(rooms) for room in rooms]

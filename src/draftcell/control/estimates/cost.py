@@ -36,6 +36,8 @@ class VerifierCost:
         self.per_sequence_s = 0.0
         self.per_token_s = 0.0
         self.prefill_token_s = LEAST_PREFILL_S
+        self.share = 1.0  # of the verifier, for a worker. Its costs are those of a verifier that much smaller.
+        self.prefill_speedup = 1.0  # for a worker, while it has the time of others that have nothing to prefill
         self._fitted_prefill_s = LEAST_PREFILL_S
         self._proven_tokens_s = 0.0  # the quickest prefill of any batch, with all of its time counted
         self._largest_prefill = 0
@@ -84,7 +86,7 @@ class VerifierCost:
 
     def predict(self, sequences: int, drafted: int, prefilled: int = 0) -> float:
         checks_s = self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted
-        return checks_s + self.prefill_token_s * prefilled
+        return checks_s + self.prefill_token_s * prefilled / self.prefill_speedup
 
     def delayed(self, seconds: float) -> None:
         """A full batch began this long after the last was due to end. A pause or an idle spell counts for little."""

@@ -29,6 +29,7 @@ class CacheBudget:
     def __init__(self, cache: Cache) -> None:
         self.peak = 0  # of the texts that are checked here
         self.started = 0  # sessions that this server's cells have ever admitted on this verifier
+        self.refusals = 0  # since it last had room for a text
         self.free = 0  # for more text that is only kept warm
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
         self._cache = cache
@@ -87,9 +88,10 @@ class CacheBudget:
             peak = self._forecast(now)[0]
             text.live_until = before
         if peak <= limit:
-            self.peak = peak
+            self.peak, self.refusals = peak, 0
             self._line.pop(text.entry.key, None)
             return True
+        self.refusals += 1
         if self._most(text) >= self._refused[0] or now > self._refused[1]:
             self._refused = self._most(text), now + GIVE_UP_S
         if new and peak <= min(OWN_PART * self._cache.limit, heirs_room):

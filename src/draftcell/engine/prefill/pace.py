@@ -28,6 +28,10 @@ class PrefillPace:
         return self._cost.batch_s()
 
     @property
+    def share(self) -> float:
+        return self._cost.share
+
+    @property
     def chunk_s(self) -> float:
         """The most prefill in one batch."""
         return min(max(LEAST_CHUNK * LONGEST_WAIT_S, CHUNK_BATCHES * self.batch_s), MOST_CHUNK * LONGEST_WAIT_S)
@@ -66,6 +70,13 @@ class PrefillPace:
     def chunk(self, seconds: float) -> int:
         """For one batch to prefill in that time."""
         return min(self.tokens(seconds), self._cost.most_prefill)
+
+    def queued_chunk(self, seconds: float) -> int:
+        """The same for the queue, which may use time that is only lent. Nothing else counts on that."""
+        return int(self.chunk(seconds) * self._cost.prefill_speedup)
+
+    def queued_s(self, tokens: int) -> float:
+        return tokens * self._cost.prefill_token_s / self._cost.prefill_speedup
 
     def tokens(self, seconds: float) -> int:
         return max(int(seconds / self._cost.prefill_token_s), 1)

@@ -40,13 +40,13 @@ def prefill_wait_s(owed_s: float, price_s: float, idle_s: float, resumed: bool) 
 
 
 def prefill_s(prefill: Prefill, session: bytes, request: Request, tokens: "array[int] | None", now: float) -> float:
-    """The verifier's time for the tokens and slots that a session lacks, besides what it shares with others."""
+    """The whole verifier's time for the tokens and slots that a session lacks, besides what it shares with others."""
     if not prefill.needed:
         return 0.0
     text, pace = prefill.cache.open(session, request, tokens), prefill.pace
     lacking = [text.own_missing(), *text.unasked()[min(text.request.public, 1) :]]
     prefill.close(text, now)
-    return sum(count + pace.slot_tokens for count in lacking if count) / pace.tokens(1)
+    return sum(count + pace.slot_tokens for count in lacking if count) / pace.tokens(1) * pace.share
 
 
 class Account:
