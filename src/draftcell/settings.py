@@ -1,6 +1,7 @@
 """The fleet file, which names the servers, the cells and the record store."""
 
 import re
+from collections import Counter
 from functools import partial
 from ipaddress import IPv6Address
 from pathlib import Path
@@ -10,6 +11,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
 from draftcell.errors import UserError
+from draftcell.heirs import deal
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES, MAX_STATION_CHARS
 from draftcell.tomlfile import read_toml, write_toml
 
@@ -330,11 +332,20 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
     def candidates(self, cell: CellSettings) -> list[str]:
         """The servers that may hold a cell, in order of preference: its home, any site disk, then the ring's next.
 
-        The list is short and of fixed length, so that no server's work grows with the fleet.
+        The list is short and of fixed length, so that no server's work grows with the fleet. A hub's cells have the
+        same candidates in different orders.
         """
         names = self.ring
         home = names.index(cell.home)
-        return [cell.home, *cell.site[1:], *(names[home + 1 :] + names[:home])[: self.most_candidates - 1]]
+        nearest = (names[home + 1 :] + names[:home])[: self.most_candidates - 1]
+        if len(siblings := [each.id for each in self.cells if each.home == cell.home]) > 1 and cell.id in siblings:
+            slots = {
+                each.name: each.verifier.over(self.model).max_batch for each in self.servers if each.name in nearest
+            }
+            homes = Counter(each.home for each in self.cells)
+            orders = deal(len(siblings), {name: slots[name] for name in nearest}, homes, self.standbys + 1)
+            nearest = orders[siblings.index(cell.id)]
+        return [cell.home, *cell.site[1:], *nearest]
 
     def standbys_of(self, cell: CellSettings) -> int:
         """A site disk cannot take over, so it comes on top of the others."""

@@ -94,3 +94,21 @@ def test_the_other_workers_cells_keep_their_primary_and_their_2_s_when_one_is_lo
     sim.settle()
     assert [sim.record(cell).primary == before[cell] for cell in range(3)] == [True, False, True]
     assert sim.conclude().waits.takeovers == {1: 1}
+
+
+@pytest.mark.parametrize(
+    ("strong", "heirs"), [((), ["s1", "s2", "s3"]), ((3,), ["s3", "s3", "s3"])], ids=["alike", "one is strong"]
+)
+def test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them(strong, heirs):
+    stations = [
+        {"server": 0, "cells": [0, 1, 2]},
+        *({"server": each, "verifier": {"max_batch": 512}} for each in strong),
+    ]
+    sim = Trial(hub([6] * 3, 60, servers=8, stations=stations), ControlSettings(), Hardware(cores=4), 1)
+    sim.run_for(3)
+    standbys = [machine.name for cell in range(3) for machine in sim.members(cell)[1:]]
+    assert len(set(standbys)) == (4 if strong else 6)
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    assert [sim.primary(cell).name for cell in range(3)] == heirs
+    sim.conclude()

@@ -54,7 +54,7 @@ class Cell:
         self._syncs = Delays()
         self._consider_at = self._listen_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
-        self.elder_siblings = 0  # cells of the same home, earlier in the fleet file, that other workers have
+        self.has_siblings = False  # other cells of the same home
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool, str] = (None, False, "")
         self._status = self._current_status()
@@ -144,16 +144,15 @@ class Cell:
         others = [cell for cell in self._cells.values() if cell is not self and cell.taking(missed=primary)]
         room = 0 if runner.slow else resources.room(sum(len(cell.connections) for cell in others if not cell.serving))
         cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
-        cells = len(others) + self._siblings_dealt()
+        cells = len(others) + self._second_in_line()
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
         return Condition(healthy, resources.draining, *load, leads, self.context.site)
 
-    def _siblings_dealt(self) -> int:
-        """A lost hub's cells all elect at once, in different workers. So each takes them to be dealt out in turn."""
-        heirs = sorted(member.name for member in self.replica.record.heirs) if self.replica.record else []
-        if (me := self.context.me.name) not in heirs:
-            return 0
-        return len(range(heirs.index(me), self.elder_siblings, len(heirs)))
+    def _second_in_line(self) -> bool:
+        """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""
+        heirs = {member.name for member in self.replica.record.heirs} if self.replica.record else set()
+        me = self.context.me.name
+        return self.has_siblings and me in heirs and me != next((n for n in self.context.candidates if n in heirs), me)
 
     def status(self) -> CellStatus:
         replica, record, service = self.replica, self.replica.record, self.service

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
-from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -129,7 +128,7 @@ class Node:
             self.cells.pop(cell_id).close()
         for settings in (each for each in fleet.cells if self._is_me(self.me.name, each.id)):
             if (cell := self.cells.get(settings.id)) is not None:
-                cell.settings, cell.elder_siblings = settings, self._elder_siblings(settings)
+                cell.settings, cell.has_siblings = settings, self._has_siblings(settings)
                 cell.context.candidates, cell.context.site = fleet.candidates(settings), settings.site
                 cell.context.standbys = fleet.standbys + bool(settings.site)
                 cell.announce()
@@ -269,12 +268,11 @@ class Node:
         )
         context.stored = self._stored.setdefault(settings.id, context.stored)
         cell: Cell = Cell(settings, context, self.resources, self.cells)
-        self.cells[settings.id], cell.elder_siblings = cell, self._elder_siblings(settings)
+        self.cells[settings.id], cell.has_siblings = cell, self._has_siblings(settings)
         return cell
 
-    def _elder_siblings(self, settings: CellSettings) -> int:
-        elder = takewhile(lambda each: each.id != settings.id, self.resources.fleet.cells)
-        return sum(each.home == settings.home and not self._is_me(self.me.name, each.id) for each in elder)
+    def _has_siblings(self, settings: CellSettings) -> bool:
+        return sum(each.home == settings.home for each in self.resources.fleet.cells) > 1
 
     def _erase(self, new: bytes) -> None:
         names = owners(new)

@@ -51,7 +51,8 @@ def cache_shares(demands: Sequence[Demand], tokens: int) -> list[int]:
     """
     rooms = [0] * len(demands)
     held, claimed, new = zip(*(demand.wants for demand in demands), strict=True)
-    for wanted, order in (held, held), (claimed, claimed), (new, [-demand.refusals for demand in demands]):
+    turns = [(-demand.refusals, demand.wants[2]) for demand in demands]
+    for wanted, order in (held, held), (claimed, claimed), (new, turns):
         for worker in sorted(range(len(demands)), key=order.__getitem__):
             rooms[worker] += max(min(wanted[worker] - rooms[worker], tokens - sum(rooms)), 0)
     return [room + (tokens - sum(rooms)) // len(rooms) for room in rooms]

@@ -23,7 +23,9 @@ def plan_workers(fleet: Fleet, name: str, cores: int, asked: int | None = None) 
             raise UserError("--workers: a server with disk_only runs as one process")
         return ONE
     held = [cell for cell in fleet.cells if name in fleet.candidates(cell)]
-    held.sort(key=lambda cell: fleet.candidates(cell).index(name))  # so each home's cells go to different workers
+    homes = [cell.home for cell in sorted(held, key=lambda cell: fleet.candidates(cell).index(name))]
+    # Each home's cells go to different workers, and first those that it would inherit.
+    held.sort(key=lambda cell: (homes.index(cell.home), fleet.candidates(cell).index(name)))
     largest = max(Counter(cell.home for cell in held).values(), default=1)
     useful = model.max_batch // WORKER_SLOTS if model.max_batch > ONE_CORE_SLOTS else 1
     count = asked or min(largest, useful, cores, MOST_WORKERS)
