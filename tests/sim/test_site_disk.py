@@ -90,6 +90,26 @@ def test_a_site_that_restarts_while_it_is_cut_off_serves_in_doubt_until_the_back
     sim.conclude(waits_from_s=back_s + 3)
 
 
+@pytest.mark.parametrize("store_back", [False, True])
+def test_the_disk_restarts_when_the_sites_term_has_met_some_servers_but_is_not_yet_stored(store_back):
+    sim = sited()
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.store.swap_late = lambda *swap: None
+    mend = sim.faults.inject("etcd_down")
+    others = [sim.faults.pause(sim.machines[name]) for name in ("s1", "s2", "s3")]
+    sim.faults.inject_into("kill", [sim.machines[HOME]])()
+    sim.run_for(4)
+    for resume in others:
+        resume()
+    sim.run_for(3)
+    assert sim.primary().status(0).missing == ["s4"]
+    sim.faults.inject("kill", sim.machines[DISK])()
+    if store_back:
+        mend()
+    sim.run_for(5)
+    assert len(flowing(sim)) == 6
+
+
 def test_a_cut_brings_home_a_cell_that_was_away():
     sim = sited()
     sim.faults.inject("kill")()

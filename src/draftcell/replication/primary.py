@@ -17,6 +17,7 @@ from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim, lacking
 from draftcell.replication.context import Context
 from draftcell.replication.doubt import Doubt
+from draftcell.replication.follower import Stage
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
@@ -278,7 +279,8 @@ class Primary:
             self._deposed(reason)
         elif self.held_s(now) > ABSENT_S and not self.membership.trouble:
             absent = self.blocked_by(now - ABSENT_S)
-            backed = any(each.confirming and not self._silent(name) for name, each in self.in_sync.followers.items())
+            filled = (name for name, each in self.in_sync.followers.items() if each.stage >= Stage.FILLED and each.fed)
+            backed = not all(map(self._silent, filled))
             if len(absent) == 1 and self._silent(absent[0]) and backed:
                 self._deposed(f"only a recovery can go on without {absent[0]}")
 

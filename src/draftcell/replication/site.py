@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING
 from draftcell.protocol.peer import Member
 from draftcell.replication import quorum
 from draftcell.replication.context import Context
-from draftcell.replication.follower import Follower
+from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 
 if TYPE_CHECKING:
@@ -73,12 +73,14 @@ class Site:
         return bool(self.needed) and now > heard_at + ABSENT_S + self._context.longest_round_trip_s(self.needed)
 
     def unlisted(self, now: float) -> bool:
-        """This is the home, and its disk has been in step for a while, but the records do not let the two go on."""
+        """This is the home, and its disk has caught up, but the records do not let the two go on."""
         primary, site = self._primary, self._primary.membership.record.site
         followers = primary.in_sync.followers
         if site != self._context.site or site[:1] != (self._context.me.name,) or site[1] not in followers:
             return False
         disk, listed = followers[site[1]], quorum.on_site(followers, primary.membership.binding)
+        if disk.stage == Stage.FILLED:  # it comes into step only once the store has the doubt's news
+            return bool(primary.membership.trouble) and not primary.doubt.recorded
         return disk.confirming and not listed and disk.in_step_at < now - ABSENT_S < disk.fresh_at
 
     def _trusted(self) -> list[Follower]:
