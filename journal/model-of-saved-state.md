@@ -8,8 +8,8 @@ Expiry and erasure on one renumbered clock made 18 bugs in 0.4.0, and each patch
     python -m tests.model --histories 200000     # the rules; prints how often each state and excuse was reached
     python -m tests.model all                    # each mutant, with the shortest history that catches it
 
-CI runs 4,000 histories, and one stored history for each mutant. The model also has rules that the product may not have yet: the disk on site, and engines' identities.
-It leaves out the notes of removed cells, primaries that wake and go on, leases, shares, swaps that time out, edits of the fleet file, lying phones, quoting, and messages that are over 2 s late. A term's start, a merge and a folder's conversion are each one step.
+CI runs 4,000 histories, and one stored history for each mutant.
+It leaves out the notes of removed cells, primaries that wake and go on, leases, shares, swaps that time out, edits of the fleet file, lying phones, quoting, and messages that are over 2 s late. A merge and a folder's conversion are each one step, and so is a term's start, but for a takeover that merges late.
 
 ## Converting old folders
 

@@ -1,3 +1,66 @@
 # A disk on site
 
-An ack needs two servers, so a cut backhaul darkened a station although its phones and its verifier were both there. A station may now add a second machine with a disk and no model. `replication/site.py` states the rules.
+## The problem
+
+An ack needs two servers. So a cut backhaul darkened a station, although its phones and its verifier were both there. `test_without_the_disk_it_goes_dark` still shows that on real processes.
+
+## The rules
+
+A cell's record may name its **site**: the home, and a second machine with a disk and no model (`replication/site.py`).
+
+1. The disk is a listed standby that never leads. It and the home may commit alone, with no swap.
+2. Every other write, list and takeover needs a running, listed process of one of the two.
+3. The two may begin a term with no store and no other server. It is [in doubt](doubt.md) of all the rest, and its record reaches the store later, as after a restore.
+4. A primary elsewhere counts on a new process of the site only after a census, or once one that it counts on has confirmed a later write. The new one may have forgotten a term of rule 3.
+
+The price is in rule 2. From outside, a site that is off looks like one that is serving alone, so nobody may take its cell until an operator declares both machines off. That is why it is off by default.
+
+## Choices
+
+The other ways were weighed by reasoning, unless a figure is given.
+
+| Question | Chosen | The other way, and why not |
+| --- | --- | --- |
+| What binds a cell to its site? | The record | The fleet file. Servers reload one by one, so one could commit without the site while the site began a term. |
+| When may a record drop its site? | Once one of the two says that its own file has | At the primary's reload. A site with the old file and an old disk then served beside it, which a planted mutant shows. |
+| Is the disk one of the `standbys`? | No, it is one more | A cell would have a single heir, and could not lose that with its primary. |
+| What does a cut cost? | Nothing but a short hold, by rule 1 | A term of rule 3 at every cut would need no rule 1, but phones of 0.4.0 would wait for as long as the cut lasted. |
+| When do the two commit alone? | Once another standby owes a write for 0.1 s | Always. That is quicker for far stations, but a site that burnt down would then take acknowledged tokens with it. |
+| Whom does a site's census ask? | Only the disk | All who answer. The ordinary census that ends a doubt does that a moment later. |
+| How soon does a site begin its term? | After 1 s in which neither hears a primary | At the store's timeout, which is 2 to 4 s. At once, it would put the cell in doubt where a takeover leaves none. |
+| What does a primary do that has lost the site? | It stands aside after 1 s | Taking a census in place. An election already has every case, and says what it waits for. |
+
+## What was guessed wrong
+
+- **That 0.3 s was soon enough to commit alone.** The acks that a cut held were then sent 0.35 s after it. A wait that begins over 0.25 s after a fault earns no extra time, and those sessions were the last to be prefilled at home.
+  `cut-off-station` had waits of 2.17 s in the simulator, and 1.93 s on real processes.
+- **That the pool needed no change.** Before its forecast supposed the loss of all helpers, the same simulated run resumed in 5.14 s, refused 547 phones, and gave first tokens in 40 s at p99. With it, that was 2.03 s, none and 0.91 s.
+- **That a restart does not wait for the store.** It waited out one call. A home that was killed while cut off resumed after 6.2 s with SQLite and 7.3 s with etcd, at a load of about 55. A site's machine now waits 0.3 s.
+- **That both machines belong among the record's holders.** Neither could then be drained, and a drained one kept expired text. That was 12 of the first 300 storms.
+- **That somebody always runs an election.** Only those that the record names do, and a record that listed just the disk named nobody who could claim. One storm found it.
+- **That a witness's record is its folder's.** It may be the store's, so two emptied machines and a restored store began a term beside the operator's. One of the two must now have a whole copy.
+- **That a follower which has caught up is in step.** It is not while a doubt's news awaits the store, which for a site's term may be long. Such a primary now begins another term. One storm in 570 found it.
+
+## A dead standby after a break
+
+A primary that doubted the store changed its list only once every standby had confirmed a later write. A dead one never does, so it stayed listed until an operator acted, and the next failure stopped the cell.
+The danger is real: that standby may have won a claim which the store then lost, and may wake to merge servers that the primary has since dropped.
+
+| Option | Verdict |
+| --- | --- |
+| Count any released write, or one that the site's two confirmed | Two primaries. The model missed it, since a claim and its merge were one step. They are now two, and the mutant `unbarred` shows it. |
+| The primary takes its own cell over, 1,000 epochs up | Safe by reasoning, but every phone of a full cell must resume |
+| Tell followers a newer version of the record first | It also voids the claims of healthy standbys, so a crash just then leaves a cell dark |
+| **Bar the late standby:** each write names it, and no process that has that write vouches for its claim | Chosen. Once such a write is released, its claim needs a census. |
+
+## What is left
+
+- If the backhaul is cut while another server leads, the home must prefill all of the cell's text from cold, as after a power cut. No forecast allows for that.
+- When the backhaul returns, the pool warms the cell's text again. The four neighbours' goodput fell from 9,000 to 3,000 tokens/s for 4 s, with no wait over 1 s.
+- Two machines that were declared off, and start again with their folders while still cut off, serve beside the others. `recover` says so. The model empties them.
+- A site's doubt ends only when every candidate answers, so one dead server prolongs it.
+
+## How it was checked
+
+The model got a record that names the site, a site that is declared off and named again, and the late merge, before the code did. It held in 10,000 histories. It has no edits of the fleet file, and a site's term is one step in it.
+`tests/sim/test_site_disk.py` plants its mutants in the real code. Planting those of ranks and vouches too (`test_planted_ranks.py`) showed that no test held a move to its new cell's rank and stamp, since seating it overwrites both.
