@@ -53,3 +53,5 @@ If the same request was made in both, and the engine gave two texts, the phone h
 The model got rules 1 and 2 first, and a promise that a denied reply stays denied. It no longer excuses a forgotten epoch unless two texts differ. Rules 3 and 5 concern messages and timers, which it lacks.
 That promise failed once in 40,000 histories, where a deposed primary restamped its sessions. The product already stood down there, and the model now does too.
 Seven of its stored histories had caught their mutants by cutting a prefix or by an unrecorded line, and were replaced. `tests/sim/test_wrong_dates.py` and `test_forgotten_epoch.py` run the real code.
+
+On the new rules, 238 seeds of `chaos` from 30000000 and from 30000300, and 373 of `restores` from 31000100, had no failure about text. Two hubs were late (30000042 and 30000092), and were also late with these rules taken out.
