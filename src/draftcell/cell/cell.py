@@ -61,7 +61,7 @@ class Cell:
         self._status_bytes = encode_status(self._status)
         self._rates = Rates(settings)
         self._beat: deque[PhoneConnection] = deque()  # those still to be looked at in this round of heartbeats
-        self._beat_ends_at = 0.0
+        self._beat_at = self._beat_ends_at = 0.0
 
     def close(self) -> None:
         self.replica.close()
@@ -95,14 +95,15 @@ class Cell:
             self._standing, self._consider_at = standing, 0.0  # so that phones are bridged at once
             self.relay.follow(self.replica.record)
             self.announce()
-        if self.connections:
-            self._heartbeat(now, elapsed_s)
+        if self.connections and now >= self._beat_at:
+            self._heartbeat(now)
 
     def calm(self, now: float) -> bool:
         """Nothing is waiting for the next tick. Padded drafts always are, since each tick grants them the uplink."""
-        if self.service is None:
-            return self.replica.election is None
-        return not self.settings.bytes_per_draft_token and self.service.primary.calm(now)
+        if (service := self.service) is None:
+            return (election := self.replica.election) is None or election.spare_since is not None
+        pressed = service.helpers.hurried or service.handover.leaving or service.scheduler.deadlines.tight
+        return not (pressed or self.settings.bytes_per_draft_token) and service.primary.calm(now)
 
     @property
     def serving(self) -> bool:
@@ -366,14 +367,14 @@ class Cell:
         epoch = record.epoch if record else 0
         return Status(epoch, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt, notice=self._notice)
 
-    def _heartbeat(self, now: float, elapsed_s: float) -> None:
-        """Visit every link twice a second, a few at each tick, and speak if it is quiet or its share has changed."""
+    def _heartbeat(self, now: float) -> None:
+        """Visit every link twice a second, a part at a time, and speak if it is quiet or its share has changed."""
         if not self._beat and now >= self._beat_ends_at:
             self._beat.extend(self.links())
             self._beat_ends_at = now + STATUS_EVERY_S / 2
             self._rates.count(self.connections, now)
-        part = elapsed_s / left_s if (left_s := self._beat_ends_at - now) > elapsed_s else 1
-        for _ in range(math.ceil(len(self._beat) * part)):
+        self._beat_at = min(now + HEARTBEAT_S, self._beat_ends_at)
+        for _ in range(math.ceil(len(self._beat) / max((self._beat_ends_at - now) / HEARTBEAT_S, 1))):
             connection = self._beat.popleft()
             if now >= connection.probe_at:
                 connection.probe(now, PRIMARY_PINGS if self.service or connection.onward else SPARE_PINGS)

@@ -50,7 +50,7 @@ from draftcell.sessions.erasures import owners
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
-CALM_TICK_S = 2 * TICK_S  # on a busy server with nothing else under way
+CALM_TICK_S = 2 * TICK_S  # on a server that is idle, or busy with nothing but its batches
 
 
 class Node:
@@ -324,8 +324,8 @@ class Node:
                 )
 
     def _calm(self, now: float) -> bool:
-        resources = self.resources
-        if resources.prefill.needed or resources.draining or not resources.loop.pressed():
+        resources, loop = self.resources, self.resources.loop
+        if resources.draining or resources.prefill.recovering() or (loop.has_work() and not loop.pressed()):
             return False
         return all(cell.calm(now) for cell in self.cells.values())
 

@@ -158,7 +158,7 @@ class Primary:
         unsettled = in_sync.late or in_sync.joining or self.census.awaited or len(self.membership.binding) > 1
         if unsettled or now < self._began_at + PROMISED_RESUME_S:
             return False
-        return all(each.confirming and now < each.fresh_at + HEARTBEAT_S for each in in_sync.followers.values())
+        return all(each.confirming and now < each.fresh_at + 2 * HEARTBEAT_S for each in in_sync.followers.values())
 
     def held_s(self, now: float) -> float:
         """How long the oldest write has been held, besides the round trip that every write takes."""
