@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.ports import Clock, Timer
@@ -12,6 +13,8 @@ from draftcell.replication.primary import Primary
 
 GATHER_S = 0.004  # what happens between batches shares a write
 BATCH_NEAR_S = 0.035  # in a busy cell it shares the next batch's, if that ends so soon
+# A write costs four servers as much as a few dozen turns do. So smaller ones are spaced, by a part of the riders' wait.
+WORTH_A_WRITE, SPACING_PART, MOST_SPACING_S = 48, 1 / 8, 0.06
 
 Messages = list[tuple[PhoneConnection, bytes]]  # that one write releases
 
@@ -28,6 +31,7 @@ class Outbox:
         self._clock = clock
         self._next_batch_at = next_batch_at
         self._timer: Timer | None = None
+        self._wrote_at, self._spacing_s = -inf, 0.0
 
     def close(self) -> None:
         if self._timer is not None:
@@ -56,6 +60,18 @@ class Outbox:
         self.add_message(connection, message)
         self._flush_at(self._write_at(self._clock.time()) + GATHER_S)
 
+    def pace(self, usual_wait_s: float, late: bool) -> None:
+        """For the turns that have just been added. If any is `late`, the next write waits for nothing."""
+        self._spacing_s = min(SPACING_PART * usual_wait_s, MOST_SPACING_S)
+        if late:
+            self._wrote_at = -inf
+
+    def flush_turns(self, now: float) -> None:
+        if self._spaced_at() <= now:
+            self.flush()
+        else:
+            self._flush_at(self._spaced_at() + BATCH_NEAR_S)
+
     def flush_soon(self, now: float) -> None:
         if (write_at := self._write_at(now)) == now:
             self.flush()
@@ -67,11 +83,15 @@ class Outbox:
         if self._pieces or self._messages or self._afterwards:
             pieces, release = self._pieces, partial(self._release, self._messages, self._afterwards)
             self._pieces, self._messages, self._afterwards = [], [], []
+            self._wrote_at = self._clock.time()
             self._primary.write(pieces, release)
 
+    def _spaced_at(self) -> float:
+        return self._wrote_at + self._spacing_s * (len(self._pieces) < WORTH_A_WRITE)
+
     def _write_at(self, now: float) -> float:
-        batch_at = self._next_batch_at()
-        return batch_at if now < batch_at < now + BATCH_NEAR_S else now
+        batch_at, at = self._next_batch_at(), max(now, self._spaced_at())
+        return batch_at if at < batch_at < at + BATCH_NEAR_S else at
 
     def _flush_at(self, when: float) -> None:
         if self._timer is None:
