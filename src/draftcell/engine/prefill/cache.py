@@ -9,7 +9,7 @@ from draftcell.engine.prefill.text import CachedText, Entry
 from draftcell.models.base import Job, Verdict, Verifier
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
-from draftcell.sessions.session import TOKEN_BYTES, TOKEN_TYPE
+from draftcell.sessions.session import TOKEN_TYPE
 
 WARM_PART = 0.93  # of the cache, that text which is not checked here may fill it to
 EVICT_MORE = 0.01  # of the cache, so that a full one is not searched for every job
@@ -133,7 +133,8 @@ class Cache:
             lacking = 0
         if lacking > most_prefill or lacking + yields > space.tokens:
             return False
-        if text.shared_missing() or not self._make_room(lacking + yields, entry, text, Rank.URGENT, space):
+        roomy = entry.held and self.held + self._reserved + lacking + yields <= self.limit
+        if text.shared_missing() or not (roomy or self._make_room(lacking + yields, entry, text, Rank.URGENT, space)):
             return False
         job.request, job.cached, job.prefill = text.request, length - lacking, lacking
         self.held += length - entry.held
@@ -173,17 +174,20 @@ class Cache:
         for job, verdict in zip(jobs, verdicts, strict=True):
             if (entry := entries.get(job.session)) is not None and entry.job is job:
                 entry.held += len(verdict.tokens)
-                entry.reply = entry.reply[: job.position * TOKEN_BYTES] + array(TOKEN_TYPE, verdict.tokens).tobytes()
-                entry.job = None
+                entry.checked, entry.yielded, entry.job = job.position, verdict.tokens, None
                 self.held += len(verdict.tokens)
 
     def _follow(self, text: CachedText) -> None:
         """Holders share a session's entry, and a length cannot say that theirs is the reply which it was made from."""
-        entry, reply = text.entry, text.tokens.tobytes()
-        if not entry.reply.startswith(reply):
-            if not reply.startswith(entry.reply):
-                self._drop(entry)
-            entry.reply = reply
+        entry, reply = text.entry, text.tokens
+        if reply is entry.reply and reply[entry.checked :].tolist() == entry.yielded:
+            return
+        made_from = entry.reply[: entry.checked] + array(TOKEN_TYPE, entry.yielded)
+        if made_from[: len(reply)] != reply[: len(made_from)]:
+            self._drop(entry)
+        elif len(made_from) > len(reply):
+            reply = made_from
+        entry.reply, entry.checked, entry.yielded = reply, len(reply), []
 
     def _add(self, key: bytes, tokens: int, parent: Entry | None) -> Entry:
         entry = self._entries[key] = Entry(key, tokens, parent)

@@ -8,6 +8,7 @@ from math import inf
 from draftcell.models.base import Job
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
+from draftcell.sessions.session import TOKEN_TYPE
 
 AT_ONCE = -inf  # the deadline of a copy without which a loss would break a promise
 
@@ -20,7 +21,10 @@ class Entry:
     tokens: int  # not counting a reply
     parent: "Entry | None"
     held: int = 0  # once the batches that have been planned have prefilled
-    reply: bytes = b""  # the tokens from which it holds what it does of a reply
+    # What it holds of a reply was made from `reply[:checked]` and then `yielded`. A holder's array only grows.
+    reply: "array[int]" = field(default_factory=lambda: array(TOKEN_TYPE))
+    checked: int = 0
+    yielded: list[int] = field(default_factory=list)
     children: int = 0
     texts: "list[CachedText]" = field(default_factory=list)
     job: Job | None = None  # the check whose tokens will join those held
