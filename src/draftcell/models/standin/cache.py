@@ -36,16 +36,23 @@ class CountingCache:
     def __init__(self) -> None:
         self.tokens = 0
         self._held: dict[bytes, int] = {}
+        self._checked: dict[bytes, tuple[Request, tuple[Part, ...]]] = {}  # by session, to save cutting it up again
 
     def prefill(self, job: Job) -> None:
         """Raises unless all that comes before the job's tokens is held, and the whole text if it is checked."""
-        for part in parts(job.session, job.request):
+        request, cut = self._checked.get(job.session, (None, ()))
+        if request is not job.request:
+            cut = parts(job.session, job.request)
+            if job.check:
+                self._checked[job.session] = job.request, cut
+        for part in cut:
             held = self._held.get(part.key, 0)
             if part.key == job.session:
                 length, end = part.tokens + job.position, job.cached + job.prefill
                 if job.cached > held or end > length or (job.check and end < length):
                     break
-                self.add(part.key, end - held)
+                if end != held:
+                    self.add(part.key, end - held)
                 return
             if held < part.tokens:
                 break
@@ -57,3 +64,4 @@ class CountingCache:
 
     def drop(self, key: bytes) -> None:
         self.tokens -= self._held.pop(key, 0)
+        self._checked.pop(key, None)
