@@ -1,7 +1,8 @@
 """Everything that shows saved state to a phone passes through here, and waits for the write that saves it."""
 
+from collections import deque
 from collections.abc import Callable
-from functools import partial
+from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.seating.connections import PhoneConnection
@@ -16,7 +17,14 @@ BATCH_NEAR_S = 0.035  # in a busy cell it shares the next batch's, if that ends 
 # A write costs four servers as much as a few dozen turns do. So smaller ones are spaced, by a part of the riders' wait.
 WORTH_A_WRITE, SPACING_PART, MOST_SPACING_S = 48, 1 / 8, 0.06
 
-Messages = list[tuple[PhoneConnection, bytes]]  # that one write releases
+
+@dataclass(slots=True)
+class Release:
+    """What waits for one write."""
+
+    links: list[PhoneConnection] = field(default_factory=list)
+    messages: list[bytes] = field(default_factory=list)  # one for each link
+    afterwards: list[Callable[[], object]] = field(default_factory=list)
 
 
 class Outbox:
@@ -24,9 +32,8 @@ class Outbox:
 
     def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float]) -> None:
         self._pieces: list[Piece] = []
-        self._messages: Messages = []
-        self._last_held: dict[PhoneConnection, Messages] = {}  # where each link's last held message is
-        self._afterwards: list[Callable[[], object]] = []
+        self._next = Release()
+        self._held: deque[Release] = deque()
         self._primary = primary
         self._clock = clock
         self._next_batch_at = next_batch_at
@@ -42,18 +49,20 @@ class Outbox:
         self._pieces.append(piece)
 
     def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
-        self._messages.append((connection, encode_ack(message) if type(message) is Ack else encode(message)))
-        self._last_held[connection] = self._messages
+        self._next.links.append(connection)
+        self._next.messages.append(encode_ack(message) if type(message) is Ack else encode(message))
 
     def send(self, connection: PhoneConnection, message: ToPhone) -> None:
         """For a message that shows nothing saved. It needs no write, but must not overtake those that wait for one."""
-        if (held := self._last_held.get(connection)) is None:
-            connection.send(encode(message))
-        else:
-            held.append((connection, encode(message)))
+        for release in (self._next, *reversed(self._held)):
+            if connection in release.links:
+                release.links.append(connection)
+                release.messages.append(encode(message))
+                return
+        connection.send(encode(message))
 
     def when_saved(self, callback: Callable[[], object]) -> None:
-        self._afterwards.append(callback)
+        self._next.afterwards.append(callback)
 
     def post(self, connection: PhoneConnection, message: ToPhone) -> None:
         """Add a message that no batch is about to flush."""
@@ -69,22 +78,24 @@ class Outbox:
     def flush_turns(self, now: float) -> None:
         if self._spaced_at() <= now:
             self.flush()
-        else:
+        elif self._wants_write():
             self._flush_at(self._spaced_at() + BATCH_NEAR_S)
 
     def flush_soon(self, now: float) -> None:
         if (write_at := self._write_at(now)) == now:
             self.flush()
-        elif self._pieces or self._messages or self._afterwards:
+        elif self._wants_write():
             self._flush_at(write_at + GATHER_S)
 
     def flush(self) -> None:
         self.close()
-        if self._pieces or self._messages or self._afterwards:
-            pieces, release = self._pieces, partial(self._release, self._messages, self._afterwards)
-            self._pieces, self._messages, self._afterwards = [], [], []
-            self._wrote_at = self._clock.time()
-            self._primary.write(pieces, release)
+        if self._wants_write():
+            self._held.append(self._next)
+            pieces, self._pieces, self._next, self._wrote_at = self._pieces, [], Release(), self._clock.time()
+            self._primary.write(pieces, self._release)
+
+    def _wants_write(self) -> bool:
+        return bool(self._pieces or self._next.links or self._next.afterwards)
 
     def _spaced_at(self) -> float:
         return self._wrote_at + self._spacing_s * (len(self._pieces) < WORTH_A_WRITE)
@@ -97,10 +108,10 @@ class Outbox:
         if self._timer is None:
             self._timer = self._clock.call_at(when, self.flush)
 
-    def _release(self, messages: Messages, afterwards: list[Callable[[], object]]) -> None:
-        for connection, data in messages:
+    def _release(self) -> None:
+        """Writes are saved in order."""
+        release = self._held.popleft()
+        for connection, data in zip(release.links, release.messages, strict=True):
             connection.send(data)
-            if self._last_held.get(connection) is messages:
-                del self._last_held[connection]
-        for callback in afterwards:
+        for callback in release.afterwards:
             callback()
