@@ -77,9 +77,9 @@ class BatchLoop:
         self, scheduler: CellScheduler, turns: list[Turn], verdicts: list[Verdict], engine: int, due: bool
     ) -> None:
         """Another verifier has checked these turns. Due ones come from many, so they share the next write."""
-        self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # a turn may now be given at any moment
         self._commit([(scheduler, turns)], verdicts, engine)
         if not due:
+            self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # an offer may now be taken at any moment
             scheduler.save(self._clock.time())
 
     def _step(self) -> None:

@@ -105,19 +105,20 @@ class WebSocketLink(picows.WSListener):
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
         try:
-            if not self._closed and self._receiver is not None:
-                self._take(frame, self._receiver)
-            elif frame.msg_type == WSMsgType.CLOSE:
-                transport.disconnect()
+            if self._closed or self._receiver is None:
+                if frame.msg_type == WSMsgType.CLOSE:
+                    transport.disconnect()
+            elif frame.msg_type == BINARY and frame.fin:
+                self._receiver.received(frame.get_payload_as_bytes())
+            else:
+                self._take_scrap(frame, self._receiver)
         except Exception as error:  # picows would only close the link, and hide the fault from the process
             _report(error)
             self._hang_up("internal error")
 
-    def _take(self, frame: WSFrame, receiver: Receiver) -> None:
+    def _take_scrap(self, frame: WSFrame, receiver: Receiver) -> None:
         kind = frame.msg_type
-        if kind == BINARY and frame.fin:
-            receiver.received(frame.get_payload_as_bytes())
-        elif self._too_many_scraps():
+        if self._too_many_scraps():
             self._hang_up(f"a link may carry {MESSAGE_BURST} pings and fragments a second at most")
         elif kind == WSMsgType.PING and self._transport is not None:
             self._transport.send_pong(frame.get_payload_as_bytes())

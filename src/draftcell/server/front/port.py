@@ -31,7 +31,8 @@ from draftcell.settings import Fleet
 
 SILENT_S = 4 * wire.BEAT_S
 GATHER_S = 0.035  # before a timer, unless a batch is about to be planned
-BACK_EARLY_S = 0.001  # for the front to pass on what it has held
+BACK_EARLY_S = 0.0015  # for the front to read what has come in its last nap, and pass it on
+WORTH_A_WORD_S = 0.008  # the front is woken to hear of an absence that is so much longer than it knows
 READ_BYTES = 1 << 18
 
 decode = msgspec.msgpack.Decoder(list[Up]).decode
@@ -88,7 +89,7 @@ class FrontEnd:
         self._answers: deque[asyncio.Future[wire.Answer]] = deque()
         self._heard_at = float("inf")
         self._watching = False
-        self._gather_s = 0.0
+        self._gather_s = self._told_back_at = 0.0
         self._buffer = memoryview(bytearray(READ_BYTES))
 
     def serve(self, accept: Callable[[Link], PhoneConnection], batches: BatchLoop) -> None:
@@ -131,14 +132,25 @@ class FrontEnd:
 
     def after_timer(self) -> None:
         self._watch(self._transport is not None and not self._batches.occupied())
+        if not self._events and self._back_at() > max(self._told_back_at, time.monotonic()) + WORTH_A_WORD_S:
+            self._write([])
+
+    def _back_at(self) -> float:
+        """When this process will next read."""
+        back_at = min(self._batches.next_read_at() - self._clock.offset_s, self._heard_at + self._gather_s)
+        return 0.0 if self._watching else max(back_at - BACK_EARLY_S, 0.0)
 
     def _flush(self) -> None:
         events, self._events = self._events, []
-        # If the front has ended, the next read says so.
-        if events and self._transport is not None and not self._transport.is_closing():
+        if events:
+            self._write(events)
+
+    def _write(self, events: list[Down]) -> None:
+        """If the front has ended, the next read says so."""
+        if self._transport is not None and not self._transport.is_closing():
             if not self._watching:
-                back_at = min(self._batches.next_read_at() - self._clock.offset_s, self._heard_at + self._gather_s)
-                events.append((AWAY, int(max(back_at - BACK_EARLY_S, 0) * 1e6), b""))
+                self._told_back_at = self._back_at()
+                events.append((AWAY, int(self._told_back_at * 1e6), b""))
             self._transport.write(wire.frame(events))
 
     def _watch(self, on: bool) -> None:

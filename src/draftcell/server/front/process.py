@@ -27,7 +27,7 @@ from draftcell.server.front.downloads import Downloads, Held, hold
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 
 PR_SET_PDEATHSIG = 1
-NAP_MS = 4  # an arrival is timed to within half of this
+NAP_MS = 10  # an arrival is timed to within half of this, which the estimates of links allow for
 
 decode = msgspec.msgpack.Decoder(list[Down]).decode
 
@@ -96,8 +96,8 @@ class PhoneLinks(ServerEnd):
     def _end_turn(self) -> None:
         """After a nap the loop looks at every link, and comes back here."""
         began = monotonic()
-        if began + NAP_MS / 1000 < self._away_until:
-            self._server.poll(NAP_MS)
+        if (nap_ms := min(int(1000 * (self._away_until - began)), NAP_MS)) > 0:
+            self._server.poll(nap_ms)
             self._waited_s = (monotonic() - began) / 2
             self._turn = self._loop.call_soon(self._end_turn)
         else:
