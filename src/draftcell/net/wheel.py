@@ -77,5 +77,7 @@ class Wheel(RealClock):
                     self.run_timer(entry.call)
                 except Exception as error:  # as in the loop itself, one timer's fault must not stop the others
                     self._loop.call_exception_handler({"message": "a timer failed", "exception": error})
+        while order and not any(entry.callback for entry in self._slots[order[0]]):
+            del self._slots[heappop(order)]  # no wake-up for timers that were cancelled
         self._turning = False
         self._arm()
