@@ -283,6 +283,11 @@ class Write(Step):
     cleared: list[bytes] = []  # among the pieces' sessions, in a cell that is in doubt
     early: bool = False  # acks may rest on this write, although the standby has yet to get the archive
     barred: dict[Member, Serial] = {}  # standbys, each with the last version that a lost claim of its could have
+    earlier: Count = 0  # writes whose pieces come first in this one, and which were not sent by themselves
+
+    @property
+    def plain(self) -> bool:
+        return not (self.lines or self.waits or self.cleared or self.early or self.barred)
 
 
 class Confirm(Step):

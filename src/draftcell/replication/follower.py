@@ -4,7 +4,7 @@ from collections import deque
 from enum import IntEnum
 from math import inf
 
-from draftcell.protocol.peer import Condition, Member
+from draftcell.protocol.peer import Condition, Member, Write
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.timing import LATE_S
 
@@ -43,6 +43,8 @@ class Follower:
         self.confirmed = 0  # it has every write up to this one
         self.fresh_at = -inf  # when that write was sent
         self.doubted_version = 0  # of the record, which must change before it is sure of the store
+        self.unsent: Write | None = None
+        self.sent_at = -inf  # a write
         self._owed: deque[tuple[int, float]] = deque()  # later writes, and when they were made
 
     @property
@@ -84,7 +86,7 @@ class Follower:
 
     def restart(self, call_at: float) -> None:
         self.stage, self.sync, self.call_at, self.catch_up = Stage.CALLING, 0, call_at, None
-        self.early_seq, self.given = inf, set()
+        self.early_seq, self.given, self.unsent = inf, set(), None
 
     def owe(self, seq: int, now: float) -> None:
         if not self._owed or ((self.stage == Stage.IN_STEP or seq >= self.early_seq) and len(self._owed) < MOST_OWED):

@@ -189,7 +189,8 @@ class Primary:
             self.ageing.skip(now, elapsed_s)
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
-        if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not self.calm(now):
+        self._streams.pace(self.membership.record.reserve if (calm := self.calm(now)) else None, now)
+        if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not calm:
             self._review(now)
         if self.serving(now) and self.occupant.open:
             self.ageing.served(now)

@@ -146,7 +146,7 @@ class Standby:
         return True
 
     def _write(self, sender: Member, write: peer.Write) -> bool:
-        if self._seq != write.seq - 1:
+        if self._seq != write.seq - write.earlier - 1:
             return False
         self._seq = write.seq
         self._context.barred |= write.barred

@@ -25,6 +25,8 @@ from draftcell.sessions import lines, waits
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
 
+UNHURRIED_S = 0.7 * HEARTBEAT_S  # so that with the wait for a tick, the reserve hears as often as from an idle cell
+
 
 class Streams:
     """Owns the numbering of the writes, and each follower's stage."""
@@ -38,6 +40,7 @@ class Streams:
         self._table = primary.table
         self._told_lines, self._told_waits = primary.table.lines, primary.table.waits
         self._syncs = 0
+        self._unhurried: Member | None = None
         self._hurried: set[Member | None] = set()  # that were counted early, and still lack the archive
         self._complete = False  # the primary has inherited everything
 
@@ -57,7 +60,32 @@ class Streams:
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock)
                 early = self.seq >= follower.early_seq and follower.stage != Stage.IN_STEP
                 sent = self._from_the_start(follower, pieces) if early else pieces if follower.fed else []
-                context.send(follower.name, peer.Write(*step, *standing, sent, news, asked, cleared, early, barred))
+                self._send(follower, peer.Write(*step, *standing, sent, news, asked, cleared, early, barred), now)
+
+    def pace(self, reserve: Member | None, now: float) -> None:
+        """No ack is waiting for that process, so it is sent several writes as one. A slow link could do the same."""
+        self._unhurried = reserve
+        for follower in self._in_sync.followers.values():
+            if follower.unsent is not None and not self._may_wait(follower, now):
+                self._send_now(follower, follower.unsent, now)
+
+    def _may_wait(self, follower: Follower, now: float) -> bool:
+        return follower.confirming and follower.member == self._unhurried and now < follower.sent_at + UNHURRIED_S
+
+    def _send(self, follower: Follower, write: peer.Write, now: float) -> None:
+        if (unsent := follower.unsent) is not None:
+            if write.plain and write.record is unsent.record and write.clock == unsent.clock:
+                write.pieces, write.earlier = unsent.pieces + write.pieces, unsent.earlier + 1
+            else:
+                self._send_now(follower, unsent, now)
+        if self._may_wait(follower, now) and write.plain:
+            follower.unsent = write
+        else:
+            self._send_now(follower, write, now)
+
+    def _send_now(self, follower: Follower, write: peer.Write, now: float) -> None:
+        follower.unsent, follower.sent_at = None, now
+        self._context.send(follower.name, write)
 
     def _from_the_start(self, follower: Follower, pieces: list[Piece]) -> list[Piece]:
         """The first of these writes also releases those that are held, and any tokens that an ack has gathered."""
