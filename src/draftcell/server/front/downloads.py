@@ -24,6 +24,7 @@ TAKES_GZIP = re.compile(rb"\naccept-encoding:.*gzip", re.IGNORECASE)
 CHUNK_BYTES = 32_768  # acks get in between two of these
 CATCH_UP_S = 0.01  # the front naps, so its timers are late
 STALLED_S = 60.0
+TCP_NOTSENT_LOWAT = 25  # `socket` lacks it in a Python that was built for old systems, such as conda-forge's
 FOR_PAGES = "Access-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
 FOUND = (
     f"HTTP/1.1 200 OK\r\n{FOR_PAGES}Content-Type: application/octet-stream\r\nX-Content-Type-Options: nosniff\r\n"
@@ -60,7 +61,7 @@ class Downloads:
     async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError, EOFError, asyncio.LimitOverrunError):
             # Or the kernel would take megabytes for each phone that is slow to read.
-            writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, CHUNK_BYTES)
+            writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, CHUNK_BYTES)
             while asked := REQUEST_LINE.match(await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), STALLED_S)):
                 head, body = self._answer(asked[2].decode(), TAKES_GZIP.search(asked.string) is not None)
                 writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode())
