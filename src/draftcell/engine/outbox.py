@@ -16,6 +16,7 @@ GATHER_S = 0.004  # what happens between batches shares a write
 BATCH_NEAR_S = 0.035  # in a busy cell it shares the next batch's, if that ends so soon
 # A write costs four servers as much as a few dozen turns do. So smaller ones are spaced, by a part of the riders' wait.
 WORTH_A_WRITE, SPACING_PART, MOST_SPACING_S = 48, 1 / 8, 0.06
+SMOOTHING = 0.1
 
 
 @dataclass(slots=True)
@@ -69,9 +70,9 @@ class Outbox:
         self.add_message(connection, message)
         self._flush_at(self._write_at(self._clock.time()) + GATHER_S)
 
-    def pace(self, usual_wait_s: float, late: bool) -> None:
+    def pace(self, mean_wait_s: float, late: bool) -> None:
         """For the turns that have just been added. If any is `late`, the next write waits for nothing."""
-        self._spacing_s = min(SPACING_PART * usual_wait_s, MOST_SPACING_S)
+        self._spacing_s += SMOOTHING * (min(SPACING_PART * mean_wait_s, MOST_SPACING_S) - self._spacing_s)
         if late:
             self._wrote_at = -inf
 

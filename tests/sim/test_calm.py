@@ -1,0 +1,60 @@
+"""A calm server wakes and writes less often, and stops sparing itself as soon as anything is late."""
+
+from collections import Counter
+
+import pytest
+from simulated import fleet, longest_gap_s, running
+
+from draftcell.cell.node import Node
+from draftcell.engine import scheduler
+
+CACHED = {"max_batch": 4, "fixed_ms": 20, "prefill_token_ms": 0.05}
+
+
+def writes_in_two_seconds(sim):
+    logs = {name: machine.node.cells[0].context.copy for name, machine in sim.machines.items()}
+    before = Counter({name: log.written for name, log in logs.items()})
+    sim.run_for(2)
+    return Counter({name: log.written for name, log in logs.items()}) - before
+
+
+def test_idle_servers_and_busy_ones_with_caches_tick_half_as_often_until_a_standby_is_late(monkeypatch):
+    ticks, tick = Counter(), Node._tick
+    monkeypatch.setattr(Node, "_tick", lambda node: (ticks.update([node.me.name]), tick(node)))
+    sim = fleet(CACHED, 20, servers=6)
+    sim.run_for(8)
+    ticks.clear()
+    sim.run_for(2)
+    assert len(ticks) == 6 and max(ticks.values()) < 60
+    sim.faults.pause(sim.machines["s1"])
+    sim.run_for(0.25)
+    ticks.clear()
+    sim.run_for(0.2)
+    assert ticks["s0"] >= 9
+
+
+@pytest.mark.parametrize(
+    ("riders", "max_batch", "late", "spaced"),
+    [(60, 4, False, True), (60, 4, True, False), (5, 4, False, False), (400, 50, False, False)],
+)
+def test_only_small_writes_in_a_long_round_are_spaced(monkeypatch, riders, max_batch, late, spaced):
+    if late:
+        monkeypatch.setattr(scheduler, "LONGEST_WAIT_S", 0.1)
+    sim = running(riders, max_batch=max_batch, fixed_ms=25, for_s=3)
+    batches = sim.primary().node.resources.loop.runner.meter.seconds
+    count = batches.count
+    writes_a_batch = writes_in_two_seconds(sim)["s0"] / (batches.count - count)
+    assert writes_a_batch < 0.6 if spaced else writes_a_batch > 0.95
+
+
+def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in():
+    sim = running(servers=4, fixed_ms=20, for_s=7)
+    sim.store.swap_late = lambda *swap: None
+    writes = writes_in_two_seconds(sim)
+    assert 0 < writes["s3"] < writes["s1"] / 2
+    sim.faults.inject("etcd_down")
+    since_s, _ = sim.now_s, sim.faults.pause(sim.machines["s1"])
+    sim.run_for(1)
+    writes = writes_in_two_seconds(sim)
+    assert writes["s3"] > 0.9 * writes["s2"] > 50
+    assert longest_gap_s(sim, since_s) < 0.7
