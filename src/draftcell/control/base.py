@@ -159,11 +159,16 @@ class Controller:
 
     def ready(self, now: float) -> int:
         """How many seats `pick` could return now."""
-        return int(np.count_nonzero(self.waiting))
+        return int(np.count_nonzero(self.rested(now)))
 
     def outbidding(self, now: float, prices: Floats | float) -> Flags:
         """The seats that would pay these prices for a turn now. Under a policy that makes no bids, any would pay 1."""
-        return self.waiting & (prices <= 1)
+        return self.rested(now) & (prices <= 1)
+
+    def rested(self, now: float) -> Flags:
+        """The waiting seats that the process has the CPU to give a turn that is not due."""
+        rest_s = self.cost.cpu.rest_s
+        return self.waiting & (self.served_at <= now - rest_s) if rest_s else self.waiting
 
     def waits_s(self, now: float) -> Floats:
         """By seat, the time since its last turn. It is negative for a seat that is in a batch or wants no turn."""

@@ -74,7 +74,7 @@ class BatchPlanner:
             self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
         guests += lender.take_offered(space)
         jobs += _jobs_of(guests)
-        if not jobs and not queued and prefill.needed:
+        if not jobs and not queued and prefill.needed and not cost.cpu.rest_s:
             jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.unhurried_s(now)), space.slots, space)
             prefills = len(jobs)
         return Batch(jobs, prefills, taken, guests, space.reserved) if jobs else None
@@ -125,7 +125,7 @@ class BatchPlanner:
         space.tokens -= kept
         guests = lender.take_due(min(slots - owed, share), space)
         space.tokens += kept
-        lender.reprice(waiting + own, slots, waiting - lender.due, bare)
+        lender.reprice(waiting + own, slots, waiting - lender.due, bare or self._cost.cpu.rest_s > 0)
         return guests
 
     @property

@@ -3,6 +3,9 @@
 A busy share of a core proves nothing, since a fast verifier keeps any process full while waits are short. What counts
 is a round: one turn for each seat, at the turns that the process gives now and those that its spare time would add.
 A process with no spare time is so judged by what it achieves, whatever else its time goes on.
+
+Riders that it cannot refuse may still be too many. It then makes each *rest* between turns, for as long as it takes to
+keep its own work punctual. The turns are fewer and longer, and its standbys, guests and record store get answers.
 """
 
 from math import exp
@@ -12,6 +15,8 @@ from draftcell.replication.timing import LATE_S, TICK_S
 MEMORY_S = 1.0
 FULL_AT_S = 2 * TICK_S  # a process whose ticks run this late has no spare time, however little of a core it gets
 LEAST_TURN_S = 1e-6
+RESTS_FROM_S = 3 * TICK_S  # of lateness. One large batch may take a process nearly as long.
+LONGEST_REST_S = 0.9
 
 # What other work costs, in turns. This only prices spare time, so it need not be exact.
 TICK, COPIED, ARRIVAL = 2.0, 0.5, 3.0
@@ -23,6 +28,7 @@ class CpuCost:
     def __init__(self) -> None:
         self.turns = 0  # since the last tick: committed here, or checked for a guest
         self.chores = 0.0  # the same for other work
+        self.rest_s = 0.0  # after a turn, in which a session has another only if that is due
         self.spare = 1.0  # of its time
         self.turns_s = 1 / LEAST_TURN_S  # the most that it could give
         self._gap_s = self._elapsed_s = self._cpu_s = self._turns = self._work = self._seats = 0.0
@@ -41,6 +47,9 @@ class CpuCost:
         self.turns, self.chores = 0, 0.0
         self.spare = max(1 - max(self._cpu_s / self._elapsed_s, crowded), 0.0) * max(1 - late_s / FULL_AT_S, 0.0)
         self.turns_s = self._turns / self._elapsed_s + self.spare / max(self._cpu_s / self._work, LEAST_TURN_S)
+        self.rest_s = min(
+            max(self.rest_s + elapsed_s / MEMORY_S * min(late_s / RESTS_FROM_S - 1, 1), 0), LONGEST_REST_S
+        )
 
     def seats(self, round_s: float) -> int:
         return int(round_s * self.turns_s)

@@ -85,7 +85,7 @@ class Flow(Controller):
         return count
 
     def outbidding(self, now: float, prices: Floats | float) -> Flags:
-        return self.waiting & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
+        return self.rested(now) & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
 
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
@@ -104,6 +104,8 @@ class Flow(Controller):
         bids = auction.bids(now, market.slot_price)
         if room.seats is not None:
             bids[~room.seats] = -np.inf
+        if resting := self.cost.cpu.rest_s:
+            bids[~self.rested(now)] = -np.inf
         if room.first is not None:
             bids[room.first] = np.inf
         if not home:
@@ -116,7 +118,8 @@ class Flow(Controller):
         elif cutoff >= SURE:  # all were due, which says nothing about the price unless nobody was left out
             cutoff = market.least_price if np.count_nonzero(self.waiting) <= slots else market.slot_price
         if len(seats):
-            market.picked(now, len(seats), cutoff, home)
+            # Slots that the process cannot fill are not cheap.
+            market.picked(now, len(seats), max(cutoff, market.slot_price) if resting else cutoff, home)
         return self._taken(now, seats)
 
     def _buy(self, now: float, room: Room) -> tuple[Ints, Ints]:
