@@ -133,6 +133,12 @@ class Folder:
                 self._land(write)
         self._queued, self._syncing = [], []
 
+    def abandon(self, writers: Collection[Callback]) -> list[Callback]:
+        """One worker has died, and its writes that are not yet being synced are lost. Returns their callbacks."""
+        lost = [write.done for write in self._queued if write.done in writers]
+        self._queued = [write for write in self._queued if write.done not in writers]
+        return lost
+
     def stick(self) -> None:
         self._stuck += 1
 

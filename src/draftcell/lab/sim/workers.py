@@ -57,13 +57,14 @@ class Worker:
     def __init__(self, station: "Nodes", number: int, process: Process) -> None:
         self.process = process
         self.links: dict[WorkerLink, None] = {}
-        self.writes = 0  # that have not landed
+        self.writes: set[Callback] = set()  # that have not landed
         self.station, self.number = station, number
         self.port = ToOwner(station.owner, station.verifier, number, process, station.process)
         self.archive, self.load_erasures = station.folder.archive, station.folder.load_erasures
 
     def kill(self) -> None:
         self.process.kill()
+        self.writes.difference_update(self.station.folder.abandon(self.writes))
         for link in list(self.links):
             link.close(LOST)
         self.station.owner.leave(self.number)
@@ -93,10 +94,10 @@ class Worker:
 
     def _written(self, done: Callback) -> Callback:
         def landed() -> None:
-            self.writes -= 1
+            self.writes.remove(landed)
             self.process.run(self.station.folder, done)
 
-        self.writes += 1
+        self.writes.add(landed)
         return landed
 
 
