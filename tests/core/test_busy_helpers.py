@@ -57,6 +57,13 @@ def test_a_due_turn_goes_ahead_of_earlier_bids():
     assert [each.server for each in desk.lender.take_due(8, Space(desk.world.now, 8, 1000))] == ["s1", "s0"]
 
 
+def test_but_not_of_a_bid_that_has_waited_longer():
+    desk = Desk()
+    desk.lender.borrowed("s0", replace(borrow(0, 1, b"a", waited_s=1.1), bidding=True))
+    desk.lender.borrowed("s1", borrow(1, 1, b"b", waited_s=0.9))
+    assert [each.server for each in desk.lender.take_due(8, Space(desk.world.now, 8, 1000))] == ["s0", "s1"]
+
+
 def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():
     desk = Desk()
     desk.lender.borrowed("s1", borrow(0, 2, b"a"))

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from draftcell.pool.snapshot import Snapshot
+from draftcell.pool.snapshot import Snapshot, Surroundings
 from draftcell.protocol.lending import Rank, Speed, Stock
 
 # Eight slots. With few riders it prefills 1,000 tokens a second, and a failover has 2.88 s for that.
@@ -25,8 +25,7 @@ def snapshot(verifiers, whole, host=0, lacks=None, queued=None, barred=(), lend=
         for place, value in (changes or {}).items():
             table[place] = value
     served = (host >= 0) & (cold[host, np.arange(len(whole))] <= 10)
-    by_row = {"trips_s": 0.0, "prefixes": 0.0, "standbys": (rows > 0) & (rows < 3), "lenders": (rows > 0) & lend}
-    by_row |= dict.fromkeys(("homes", "idle", "claimed", "successor"), False)
+    by_row = {"trips_s": 0.0, "prefixes": 0.0, "idle": False, "claimed": False}
     by_column = {"to_come": 500, "admitted": True, "served": served, "suspect": False, "waited_s": 0.0, "left_s": 3.0}
     by_column["moments"] = (np.arange(len(whole)) + 0.5) / max(len(whole), 1)
     arrays = {
@@ -35,5 +34,9 @@ def snapshot(verifiers, whole, host=0, lacks=None, queued=None, barred=(), lend=
         for name, usual in names.items()
     }
     tables = {"cold": cold, "planned": np.where(rank < Rank.SPARE, 0, cold), "rank": rank, "barred": kept_from}
-    plain = {"most_at_home": 200, "with_checks": 100, "kept": 0, "tokens_s": 5.0} | keys
-    return Snapshot(stocks, host=host, whole=whole, **arrays, **tables, **plain)
+    names = [f"s{row}" for row in rows[1:]]
+    cell = {"standbys": ["s1", "s2"], "lenders": names * lend, "homes": [], "others_s": [], "own": stocks[0]}
+    cell |= {"tokens_s": 5.0, "most_sessions": 200, "reserve": True, "on_site": False}
+    around = Surroundings(**{name: keys.pop(name, usual) for name, usual in cell.items()})
+    plain = {"successor": "", "with_checks": 100, "kept": 0, "caches": True} | keys
+    return Snapshot(around, names, stocks, host=host, whole=whole, **arrays, **tables, **plain)

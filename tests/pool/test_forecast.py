@@ -61,6 +61,10 @@ def test_turns_take_their_time_from_prefill_but_never_all_of_it(sessions, full, 
     assert prefill_rate(SLOW, sessions, full) == pytest.approx(rate, abs=1)
 
 
+def test_with_one_slot_the_turns_and_the_chunks_each_pay_for_their_own_batches():
+    assert prefill_rate(Speed(0.1, 0.2, turns_s=10, tokens_s=1000), 6.5) == pytest.approx(333, abs=1)
+
+
 @pytest.mark.parametrize(("rate", "sessions"), [(2000, 32), (385, 56), (384, 64), (100, inf)])
 def test_the_most_sessions_leave_that_rate_of_prefill(rate, sessions):
     assert most_sessions(SLOW, rate) == sessions

@@ -51,16 +51,31 @@ def test_a_copy_that_is_nearly_whole_draws_a_session_from_a_leaving_verifier_if_
 
 @pytest.mark.parametrize(
     ("helper", "host", "rows"),
-    [(QUIET, 0, {1: 16}), (BUSY, 0, {}), (SLOW, 0, {}), (QUIET, 1, {0: 24}), (BUSY, 1, {0: 40})],
+    [(QUIET, 0, {1: 6}), (BUSY, 0, {}), (SLOW, 0, {}), (QUIET, 1, {0: 12}), (BUSY, 1, {0: 37})],
 )
-def test_whole_copies_even_out_the_turns(helper, host, rows):
+def test_whole_copies_go_half_way_to_evening_out_the_turns(helper, host, rows):
     warm = {(row, n): 0 for row in (0, 1) for n in range(40)}
     assert moved(snapshot([QUIET, helper], [20] * 40, host, warm)) == rows
 
 
+@pytest.mark.parametrize(
+    ("others", "count", "host", "rows"),
+    [
+        ([0, 0], 200, 0, {}),
+        ([0, 0], 200, 1, {0: 121}),
+        ([200, 200], 400, 0, {1: 50, 2: 50}),
+        ([400, 400], 400, 0, {}),
+        ([0, 200], 300, 2, {0: 125}),
+    ],
+)
+def test_with_no_caches_only_a_full_verifier_gives_sessions_away(others, count, host, rows):
+    verifiers, warm = [QUIET, *(verifier(sessions=n) for n in others)], {...: 0}
+    assert moved(snapshot(verifiers, [20] * count, host, warm, caches=False)) == rows
+
+
 @pytest.mark.parametrize(("left_s", "rows"), [(3.0, {1: 2}), (1.0, {})])
 def test_an_heir_sheds_the_cached_sessions_that_it_has_no_turns_for_while_they_can_wait(left_s, rows):
-    assert moved(snapshot([QUIET, BUSY], [100] * 6, most_at_home=4, left_s=left_s)) == rows
+    assert moved(snapshot([QUIET, BUSY], [100] * 6, most_sessions=4, left_s=left_s)) == rows
 
 
 def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
@@ -82,6 +97,11 @@ def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
 )
 def test_text_is_copied_only_as_far_as_a_loss_needs(pool, columns):
     assert sorted(column for _, column in make_plan(pool).orders) == columns
+
+
+@pytest.mark.parametrize(("barred", "ready"), [([], False), ([(1, 0)], True)])
+def test_a_planned_move_waits_only_for_the_texts_that_the_successor_may_have(barred, ready):
+    assert make_plan(snapshot(3, [3000], barred=barred, successor="s1")).move.fits == ready
 
 
 def test_no_copy_goes_to_a_verifier_that_must_not_have_the_text():
@@ -143,7 +163,7 @@ def test_which_standby_lets_the_other_take_over(lacks, roomy, lend, slow):
         ([0, 0, 0], {}, 60_000),
         ([20_000] * 3, {}, 30_368),  # each text needs room for its copy, but for what may be cold
         ([0, 50_000, 50_000], {}, 5760),  # and that much is always allowed
-        ([0, 0, 0], {"survivable": False}, inf),
+        ([0, 0], {"reserve": False}, inf),
     ],
 )
 def test_a_pool_keeps_room_for_the_copies_that_its_replies_will_need(peaks, keys, most):

@@ -31,7 +31,7 @@ def failover(pool):
         (snapshot(3, [100] * 20, barred=[(row, n) for row in (1, 2) for n in range(10)]), 0.5),
         (snapshot([verifier(), *[verifier(sessions=129)] * 2], [100] * 10), 0.95),  # their own riders come first
         (snapshot(1, [100] * 20), 2),  # its standbys' verifiers are starting again
-        (snapshot(1, [100] * 20, inheritable=False), 0),
+        (snapshot(1, [100] * 20, standbys=[]), 0),
     ],
 )
 def test_the_prefill_that_a_failover_would_need(pool, seconds):
@@ -74,7 +74,7 @@ def test_which_helpers_hold_more_than_their_loss_has_time_for(pool, unfit):
 
 
 @pytest.mark.parametrize(
-    ("servers", "keys", "count"), [(4, {}, 3), (4, {"whole_pool": False}, 0), (3, {}, 0), (32, {}, 0)]
+    ("servers", "keys", "count"), [(4, {}, 3), (4, {"lenders": ["s1", "s2", "s3", "s4"]}, 0), (3, {}, 0), (32, {}, 0)]
 )
 def test_only_a_narrow_pool_that_has_lost_nobody_prepares_for_an_heirs_loss(servers, keys, count):
     pool = snapshot(servers, [200] * 50, **keys)

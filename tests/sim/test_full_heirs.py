@@ -1,6 +1,9 @@
 """Servers that have inherited all that their verifiers can carry."""
 
+from collections import Counter
+
 import pytest
+from sim.test_prefill import longest_wait_s
 from simulated import events, running, waits_for
 
 from draftcell.lab.sim.machine import Hardware
@@ -44,6 +47,33 @@ def test_a_rider_who_replaces_its_link_keeps_its_place_in_a_full_fleet(waited_s)
     sim.run_until(lambda: len(session.tokens) > shown, 5, "the next turn")
     assert links.primary is not line
     assert session.advanced_at - since < 1.7
+
+
+def full_fleet_that_lost_a_server(reply_tokens):
+    sim = running(*crowds(60, 60, 60, 60, reply_tokens=reply_tokens), max_batch=4, fixed_ms=85, servers=4, lend=True)
+    sim.faults.inject("kill")
+    sim.run_for(5)
+    return sim
+
+
+def test_a_dead_servers_riders_get_the_rate_of_its_neighbours_own():
+    sim = full_fleet_that_lost_a_server(3000)
+    since_s = sim.now_s
+    sim.run_for(10)
+    tokens = Counter()
+    for row in events(sim, "ack", since_s):
+        tokens[row["phone"] // 60] += len(row["tokens"])
+    assert tokens[0] > 0.9 * tokens.total() / 4
+    assert sim.conclude().waits.longest_without_fault_s < 1.8
+
+
+def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back_and_shuts_no_cell():
+    sim = full_fleet_that_lost_a_server([20, 80])
+    sim.run_for(20)
+    assert {row["phone"] // 60 for row in events(sim, "admit", sim.now_s - 15)} == {0, 1, 2, 3}
+    since_s = sim.now_s
+    sim.run_for(5)
+    assert longest_wait_s(sim, since_s) < 1.4
 
 
 def test_after_a_power_cut_the_cells_spread_over_the_servers_that_are_up():

@@ -1,13 +1,11 @@
 """Cells that could leave a server too late. Each has its file in journal/bugs, and a mark until it is mended."""
 
-from sim.test_open_waits import known
 from sim.test_spare_links import LONG
 from simulated import fleet, running
 
 from draftcell.client.links import Links
 
 
-@known("the budget of a failover has 1 s for noticing, and a slow verifier is left after more than 2 s")
 def test_replies_resume_when_a_verifier_with_much_cold_text_becomes_slow():
     verifier = {"max_batch": 1, "fixed_ms": 30, "prefill_token_ms": 2, "jitter": 0.2, "cache_tokens": 8000}
     riders = {"prompt_bytes": [400, 2000], "reply_tokens": 300}

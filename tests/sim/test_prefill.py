@@ -516,9 +516,9 @@ def test_a_reply_that_is_passed_on_crashes_one_helper_at_most_and_then_ends(cach
 def test_a_reply_outlasts_the_loss_of_the_helper_that_has_it_on_trial(cache, all_errors):
     sim, _, request = with_one_sick_reply(cache)
     fail_on(sim.primary(), request)
-    helpers = service(sim).helpers
-    sim.run_until(lambda: any(helpers.on_trial.values()), 3, "the trial", step_s=0.001)
-    (helper,) = helpers.on_trial.values()
+    placement = service(sim).scheduler.placement
+    sim.run_until(lambda: any(placement.on_trial.values()), 3, "the trial", step_s=0.001)
+    (helper,) = placement.on_trial.values()
     sim.faults.kill(sim.machines[helper.name])
     sim.run_for(5)
     assert (all_errors, len(simulated.flowing(sim))) == ([], 6)

@@ -18,7 +18,6 @@ from draftcell.engine.lending.guard import Guard
 from draftcell.engine.lending.helpers import Helpers, pool
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.placement import Placement
-from draftcell.engine.lending.survey import Surroundings
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
@@ -33,6 +32,7 @@ from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
+from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
 from draftcell.protocol.limits import FLOOR_SHARE, SEAT_KEPT_S
@@ -139,9 +139,7 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch)
-        placement = Placement(
-            resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now), seats.running
-        )
+        placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = Guard(placement, self.helpers, self._surroundings)
         accounts = resources.listener.accounts
@@ -157,7 +155,7 @@ class Service:
         self.session_manager.board.tell_helpers = self._foretell
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard)
-        self.borrower = Borrower(context, self.scheduler, self.helpers, self.guard.overflow, resources.loop)
+        self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
         resources.loop.schedulers.append(self.scheduler)
 
@@ -169,7 +167,7 @@ class Service:
     def close(self) -> None:
         self._resources.loop.schedulers.remove(self.scheduler)
         now = self._context.clock.time()
-        for text in self.scheduler.placement.texts.values():
+        for text in self.scheduler.placement.texts.values() if self._resources.prefill.needed else ():
             self._resources.lender.texts.keep(self._context.cell, text, now)
         needed = self._resources.prefill.engine in self.scheduler.placement.needed_engines()
         self._resources.lender.texts.count_on(self._context.cell, needed and not self.engines.usual, now)
@@ -194,7 +192,7 @@ class Service:
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch
         )
         neighbours = resources.fleet.neighbours(self._context.me.name) if packed else []
-        self.borrower.tick(now, elapsed_s, neighbours, resources.verifier.max_batch)
+        self.borrower.tick(now, neighbours, resources.verifier.max_batch)
         self.scheduler.tick(now)
         while len(self._counts) > 1 and self._counts[1][0] < now - GOODPUT_WINDOW_S:
             self._counts.popleft()
@@ -237,7 +235,7 @@ class Service:
             "its process keeps stalling": stalls.repeated_s,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
-            "its verifier has become slow": wait_s / 2 * runner.slow,
+            "its verifier has become slow": max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
             "its disk has stalled": min(disk_s, awake_s),
             "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
         }
@@ -297,8 +295,8 @@ class Service:
         most = capacity.sessions(self._resources.cost, after_loss=True)
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
         reserve, on_site = record.reserve is not None, record.site[:1] == (me,)
-        load = self.scheduler.running, self.goodput_tokens_s()
-        return Surroundings(standbys, lenders, homes, others_s, own, *load, most, reserve, on_site)
+        tokens_s = self.goodput_tokens_s() / max(self.scheduler.running, 1)
+        return Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site)
 
     def _among_engines(self) -> engines.Reach:
         resources = self._resources

@@ -117,7 +117,7 @@ class BatchPlanner:
     def _guests(self, cells: list[CellScheduler], slots: int, owed: int, bare: bool, space: Space) -> list[Guests]:
         """They share the slots with this server's riders who outbid the same price, and the first come first."""
         lender, waiting, own = self._lender, self._lender.due, 0
-        if lender.hosted and self._prefill.needed and not bare:
+        if lender.hosted and not bare:
             winners = (cell.controller.outbidding(space.now, lender.price) & cell.placement.ready for cell in cells)
             own = sum(int(np.count_nonzero(seats)) for seats in winners)
         share = max(ceil(slots * waiting / max(waiting + own, 1)), lender.overdue(space.now))
@@ -158,9 +158,9 @@ class BatchPlanner:
 
     def _prefill_alone(self, line: Line, checks_s: float, starts_at: float, space: Space) -> list[Job]:
         """With one slot, prefill takes whole batches: those that every turn can sit out, and its least part of the
-        time. While a phone waits for it, that is one batch in three."""
+        time. While a phone waits for it, that is one batch in three. A reply that resumes sits none out."""
         prefill = self._prefill
-        spare_s = min(line.spare_s(1, checks_s, paced=True) - checks_s, prefill.pace.chunk_s)
+        spare_s = 0.0 if line.behind(0) else min(line.spare_s(1, checks_s, paced=True) - checks_s, prefill.pace.chunk_s)
         urgent = bool(prefill.queue.waiting[Rank.URGENT])
         if spare_s < self._least_s and starts_at < self._prefilled_at + checks_s / (0.5 if urgent else 1 - TURNS_PART):
             return []

@@ -39,7 +39,7 @@ class BatchRunner:
         self._on_batch = on_batch
         self.last_s = 0.0  # how long the last batch submitted should take
         self._probes = probes(verifier, prefill, clock.time())
-        self._warmed_up = False
+        self._warmed_up, self._overran_s = False, 0.0
         self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
         self._probing_again = False
         self._unproven = 0  # batches, until those since it last hung are most of the recent ones
@@ -75,6 +75,14 @@ class BatchRunner:
         due_at = max(self.due_at, since + self.last_s)
         return self.measured and self.batches > 0 and now > due_at + self._verifier.patience_s
 
+    def overrun_s(self, now: float) -> float:
+        """By how much the last batch and the running one are late, if both are far too late.
+
+        The forecast of a failover has a second for noticing a loss, and waiting for a third would take two.
+        """
+        late_s = (now - self.ends_at) * (self.batches > 0)
+        return self._overran_s + late_s if self._overran_s and late_s > max(LATE_S, self.last_s) else 0.0
+
     def may_help(self, now: float, since: float) -> bool:
         """Whether other cells may count on it. They have time to make up for a late verifier only if they hear of it
         as soon as of a silent server. Time before `since` is not counted."""
@@ -93,6 +101,8 @@ class BatchRunner:
             if self.measured and verified.typical:
                 hung = verified.end - verified.start > predicted_s + self._verifier.patience_s
                 self._unproven = RECENT_BATCHES // 2 + 1 if hung and not self._probing_again else self._unproven - 1
+                late_s = verified.end - verified.start - predicted_s
+                self._overran_s = late_s * (late_s > max(LATE_S, predicted_s))
                 self._recent.append((verified.end - verified.start) / predicted_s)
                 if verified.end - verified.start <= max(SLOW * predicted_s, predicted_s + LATE_S / RECENT_BATCHES):
                     self._late_at = -inf

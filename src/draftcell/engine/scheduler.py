@@ -66,7 +66,7 @@ class CellScheduler:
     @property
     def at_home(self) -> int:
         """The sessions that this server's own verifier checks."""
-        return self.placement.at_home if self.placement.texts else max(self.running - self.placement.abroad, 0)
+        return self.placement.at_home
 
     def start(self, seat: Seat, now: float, waited_s: float, excused_s: float = 0.0) -> None:
         """Admit the seat's session, show the phone all that it lacks, and give it turns."""
@@ -109,11 +109,10 @@ class CellScheduler:
         seat.cached *= seat.session is session
         if new and not session.finish:
             placement.begin(session.id)
-        if session.finish or not (placement.prefill.needed or seat.session is session):
+        if session.finish:
             self.forget(seat, now)
-        placement.bind(seat.number, NOBODY if session.finish else session.engine)
-        if session.finish or not placement.prefill.needed:
             return
+        placement.bind(seat.number, session.engine)
         if not placement.holds(seat.number, session):
             text = placement.add(seat.number, session, new, now, STAFF_AHEAD_S * seat.staff)
             if new:
@@ -125,10 +124,7 @@ class CellScheduler:
     def forget(self, seat: Seat, now: float) -> None:
         """The verifier has no more use for the seat's session."""
         self.placement.bind(seat.number, NOBODY)
-        if self.placement.prefill.needed:
-            self.placement.remove(seat.number, now)
-        elif seat.session is not None:
-            self.verifier.forget(seat.session.id)
+        self.placement.remove(seat.number, now)
 
     def reject(self, seat: Seat, reason: str, now: float) -> None:
         """Its tokens stay saved."""
@@ -169,7 +165,7 @@ class CellScheduler:
         """The seats that the policy may choose for a turn at home, or None for all."""
         if not self.placement.prefill.needed:
             return self.placement.ready_at_home()
-        ready, growing = self.placement.checkable(), self.placement.may_grow()
+        ready, growing = self.placement.ready & ~self.placement.passed_on, self.placement.may_grow()
         return ready if growing is None else ready & growing
 
     def take_at_home(self, room: Room, space: Space) -> list[Turn]:
@@ -290,7 +286,7 @@ class CellScheduler:
         waiting = seat.state is READY and session is not None and session.id == job.session
         if not (waiting and session and connection and (reason := self.verifier.objection(job.request))):
             return
-        if not self.placement.pass_on(seat.number, session):
+        if not self.placement.pass_on(seat.number):
             self.reject(seat, reason, now)
 
     def _end_turns(self, seat: Seat, now: float) -> None:

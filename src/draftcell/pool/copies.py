@@ -8,8 +8,7 @@ from itertools import compress
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Ints, one_by_one
-from draftcell.pool.forecast import MARGIN, MOVE_S
-from draftcell.pool.hosts import quicker_away
+from draftcell.pool.forecast import MARGIN, MOVE_S, slots
 from draftcell.pool.risks import Risk
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
@@ -41,7 +40,7 @@ class Copies:
         self._order(heirs, np.flatnonzero(too_long), rank)
         gaps[too_long] = 0
         if (excess := min(gaps.sum() - tokens.sum(), self._allowance[heirs].clip(0).sum())) > 0:
-            best = np.argsort(-(pool.to_come + pool.tokens_s) * gaps / (gaps + 2 * pool.top_ups[HOME]))
+            best = np.argsort(-(pool.to_come + pool.cell.tokens_s) * gaps / (gaps + 2 * pool.top_ups[HOME]))
             self._order(heirs, best[(gaps[best].cumsum() - gaps[best] < excess) & (gaps[best] > 0)], rank)
 
     def hurry(self, risk: Risk, every: bool) -> None:
@@ -58,35 +57,22 @@ class Copies:
         """
         pool, left_s = self._pool, max(self._pool.stocks[row].leaving_s or 0.0, 0.0)
         columns = self._by_moment((pool.host == row) & (pool.least(self._planned, pool.staying) > 0))
-        lasting = pool.to_come[columns] > left_s * pool.tokens_s
+        lasting = pool.to_come[columns] > left_s * pool.cell.tokens_s
         due = lasting & (pool.moments[columns] > (left_s / LEAVE_WITHIN_S) ** 2) | late
         self._order(pool.staying, columns[due], Rank.NEW)
         self._order(pool.staying & pool.idle, columns[~due], Rank.NEW)
 
-    def fill_home(self, may_host: Flags) -> None:
+    def fill_home(self) -> None:
         """With under two batches of sessions it has empty slots. Texts that must move anyway are the first to come."""
         pool, home = self._pool, self._pool.speeds[HOME]
-        if pool.staying[HOME] and (empty := round(2 * home.batch_s * home.turns_s - pool.sessions[HOME])) > 0:
+        if pool.staying[HOME] and (empty := 2 * slots(home) - int(pool.sessions[HOME])) > 0:
             if (leaving := pool.leaving[pool.host]).any():
                 columns = self._by_moment(leaving)
             else:
-                better = may_host & np.array([quicker_away(pool, row, pool.sessions, 1) for row in pool.rows.tolist()])
-                away = np.flatnonzero((pool.host > HOME) & ~better[pool.host])
+                turn_s = pool.turn_s(pool.sessions + 2 * (pool.rows == HOME))
+                away = np.flatnonzero((pool.host > HOME) & (turn_s[pool.host] > turn_s[HOME]))
                 columns = away[np.argsort(self._planned[HOME, away] / (1 + pool.to_come[away]))]
             self._order(pool.rows == HOME, columns[:empty][self._planned[HOME, columns[:empty]] > 0], Rank.NEEDED)
-
-    def surplus(self, heirs: Flags, copies: int) -> Flags:
-        """In crowded caches, the texts that so many others have more of. Every handover leaves such copies."""
-        pool = self._pool
-        crowded = heirs & ~pool.idle & (pool.free < COPY_S * pool.rates)
-        if not crowded.any() or np.count_nonzero(heirs) <= copies:
-            return np.zeros_like(pool.barred)
-        elsewhere = pool.rows[:, None] != pool.host
-        second = np.where(pool.staying[:, None] & elsewhere, pool.cold, pool.whole).min(axis=0) * (pool.host > HOME)
-        kept = np.maximum(np.partition(pool.cold[heirs], copies - 1, axis=0)[copies - 1], second)
-        unused = (pool.rank == Rank.NONE) & (self._planned == pool.cold) & elsewhere
-        surplus: Flags = crowded[:, None] & (pool.cold > kept) & (pool.cold < pool.whole) & unused
-        return surplus
 
     def _by_moment(self, texts: Flags) -> Ints:
         columns = np.flatnonzero(texts)

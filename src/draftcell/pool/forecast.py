@@ -5,7 +5,8 @@ the wait so far + noticing the loss + the running batch, with its prefill
 <= 2 s, or 5 s if a primary is lost
 """
 
-from math import ceil, floor, inf
+from bisect import bisect_left
+from math import ceil, inf
 from typing import NamedTuple
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
@@ -68,25 +69,33 @@ def hosting(host: Speed, heir: Speed, round_s: float = 0.0) -> tuple[float, floa
     return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
 
 
-def turn_s(server: Speed, sessions: float, round_trip_s: float | None = None) -> float:
-    """What verifiers are compared by: a batch, after one turn for each session. A loan also travels, and gathers."""
-    loan_s = 0.0 if round_trip_s is None else round_trip_s + server.batch_s
-    return server.batch_s + server.late_s + sessions / server.turns_s + loan_s
+def loan_s(helper: Speed, round_trip_s: float, guests: float) -> float:
+    """What a loan adds to a turn: its travel, and a batch. It counts two while few guests share its messages."""
+    return round_trip_s + helper.batch_s * max(2 - 2 * guests / slots(helper), 1)
+
+
+def turn_s(server: Speed, sessions: float) -> float:
+    """What verifiers are compared by: a batch, after one turn for each session."""
+    return server.batch_s + server.late_s + sessions / server.turns_s
 
 
 def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:
-    """In tokens a second, beside a turn for each session. To be `full`, a round takes whole batches less one slot."""
-    round_s = ceil(sessions / _checks(server)) * server.batch_s if full else sessions / server.turns_s
-    part = min(server.chunk_s / (server.chunk_s + server.batch_s), 1 - round_s / LONGEST_WAIT_S)
-    return server.tokens_s * max(part, 1 - TURNS_PART)
+    """In tokens a second, beside a turn for each session. To be `full`, a round takes whole batches less one slot.
+
+    With one slot, a chunk cannot share the fixed cost of a turn's batch.
+    """
+    round_s = ceil(sessions / max(slots(server) - 1, 1)) * server.batch_s if full else sessions / server.turns_s
+    chunks, free = server.chunk_s / (server.chunk_s + server.batch_s), 1 - round_s / LONGEST_WAIT_S
+    return server.tokens_s * max(min(chunks, free) if slots(server) > 1 else chunks * free, 1 - TURNS_PART)
 
 
 def most_sessions(server: Speed, rate: float) -> float:
     """With which it prefills at that rate though it is full, or as fast as it can. Endless if it always does."""
-    part = min(rate, prefill_rate(server, 0)) / server.tokens_s
-    batches = max(floor(round((1 - part) * LONGEST_WAIT_S / server.batch_s, 6)), 1)
-    return batches * _checks(server) if round(part + TURNS_PART, 6) > 1 else inf
+    rate, checks = min(rate, prefill_rate(server, 0)), max(slots(server) - 1, 1)
+    rounds = range(2 * checks, ceil(LONGEST_WAIT_S / server.batch_s + 2) * checks, checks)
+    slower = bisect_left(rounds, True, key=lambda sessions: prefill_rate(server, sessions, full=True) < rate - 1e-6)
+    return rounds[slower] - checks if slower < len(rounds) else inf
 
 
-def _checks(server: Speed) -> int:
-    return max(round(server.turns_s * server.batch_s) - 1, 1)
+def slots(server: Speed) -> int:
+    return max(round(server.turns_s * server.batch_s), 1)

@@ -2,8 +2,8 @@
 
 So after a loss every helper prefills a part of the cold text, and goes on checking that part. After a handover or a
 rider's move, the verifier that checked a session goes on doing so. A copy that is nearly whole draws a session away
-from a verifier that is leaving, as soon as the forecast fits. A whole copy draws it to or from home, if its turns
-would come sooner there.
+from a verifier that is leaving, as soon as the forecast fits. A whole copy draws it wherever its turns would come
+sooner.
 """
 
 from typing import NamedTuple
@@ -12,14 +12,13 @@ import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.pool.forecast import HELPER_LOST, MOVE_S, ROUND_S, slack_s, turn_s, wait_s
+from draftcell.pool.forecast import HELPER_LOST, MOVE_S, ROUND_S, slack_s, wait_s
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 from draftcell.protocol.lending import Rank
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.replication.timing import LATE_S
 
 WORK_WEIGHT = 3  # a text goes where more of it is warm, unless that verifier's queue is much the longest
-TURNS = 4  # that a session takes from its host's prefill during a recovery
 NEVER = 1e6
 
 
@@ -35,32 +34,25 @@ def checkable(pool: Snapshot) -> Flags:
     return cached
 
 
-def quicker_away(pool: Snapshot, row: int, sessions: Floats, more: int = 0) -> bool:
-    """With so many more sessions at home, and as many fewer there."""
-    there_s = turn_s(pool.speeds[row], sessions[row] - more, pool.trips_s[row])
-    return there_s < turn_s(pool.speeds[HOME], sessions[HOME] + more)
+def level(pool: Snapshot, rows: Flags) -> list[Move]:
+    """Sessions that have just had a turn go to whole copies on these verifiers, if their turns would come sooner.
 
-
-def level(pool: Snapshot, invited: Flags) -> list[Move]:
-    """Moving to a whole copy costs nothing, so it follows the same rule as a new session."""
-    moves, cached, sessions, may_host = list[Move](), checkable(pool) & pool.staying[HOME], pool.sessions.copy(), None
-    spare, turns = pool.with_checks, pool.most_at_home - pool.hosted[HOME]
-    for column in np.flatnonzero(cached[HOME] & (pool.host > HOME) & pool.staying[pool.host]).tolist():
-        may_host, row = pool.may_host() if may_host is None else may_host, pool.host[column]
-        fits = len(moves) < turns and pool.cold[HOME, column] <= spare
-        if fits and not (may_host[row] and quicker_away(pool, row, sessions, 1)):
-            moves.append(Move(column, HOME))
-            spare -= pool.cold[HOME, column]
-            sessions[[HOME, row]] += 1, -1
-    fresh = (pool.host == HOME) & pool.served & pool.admitted & (pool.waited_s <= LATE_S)
-    for row in np.flatnonzero(invited & (pool.urgent == 0) & (cached & fresh).any(axis=1)).tolist():
-        columns = np.flatnonzero(cached[row] & fresh)
-        for column in columns[(pool.whole + pool.to_come)[columns].cumsum() <= pool.room[row] - pool.kept].tolist():
-            if not quicker_away(pool, row, sessions):
-                break
+    Other cells may be doing the same, so each move counts twice, and one between helpers must gain a batch.
+    """
+    moves, sessions, needs = [], pool.sessions.copy(), np.tile(pool.whole + pool.to_come, (len(rows), 1))
+    room, needs[HOME] = pool.room - pool.kept, pool.cold[HOME]
+    room[HOME], turns = pool.with_checks, pool.most_at_home - pool.hosted[HOME]
+    free = pool.served & pool.admitted & (pool.waited_s <= LATE_S) & ~pool.leaving[pool.host] & ~pool.suspect
+    extra_s = np.outer(pool.rows > HOME, pool.host > HOME) * pool.speeds[HOME].batch_s
+    extra_s[~(checkable(pool) & rows[:, None] & free)] = np.inf
+    sooner = (pool.turn_s(sessions + 2)[:, None] + extra_s).min(axis=0) < pool.turn_s(sessions)[pool.host]
+    for column in np.flatnonzero(sooner).tolist():
+        there_s = np.where(needs[:, column] <= room, pool.turn_s(sessions + 2) + extra_s[:, column], np.inf)
+        there_s[HOME] += NEVER * (turns < 1)
+        if there_s[row := int(there_s.argmin())] < pool.turn_s(sessions)[host := pool.host[column]]:
             moves.append(Move(column, row))
-            fresh[column] = False
-            sessions[[HOME, row]] += -1, 1
+            sessions[[host, row]] += -2, 2
+            room[row], turns = room[row] - needs[row, column], turns - (row == HOME)
     return moves
 
 
@@ -105,7 +97,8 @@ def rehost(pool: Snapshot) -> list[Move]:
             if row == host[column] or pool.waited_s[column] > max(most_s, LATE_S if cached[row, column] else -NEVER):
                 continue
         moves.append(Move(column, row, bool(cached[row, column])))
-        queued[row] += lacks[row] + TURNS * speed.tokens_s / speed.turns_s
+        turns = PROMISED_RESUME_S / LONGEST_WAIT_S  # that it takes from its host's prefill during a recovery
+        queued[row] += lacks[row] + turns * speed.tokens_s / speed.turns_s
         room[row] -= whole
         running[row] += 1
     return moves

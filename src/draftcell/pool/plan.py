@@ -22,8 +22,6 @@ class Plan:
     moves: list[Move]
     orders: dict[tuple[int, int], Rank]  # of copies, by row and column
     hurried: Flags  # the copies that go ahead of new prompts
-    surplus: Flags  # the copies to drop
-    may_host: Flags
     invited: Flags  # new sessions may start there
     slow: Flags  # a standby that should let the other take over
     most_sessions: Floats  # for all cells, with which each heir would still prefill this one in time
@@ -40,9 +38,8 @@ def make_plan(before: Snapshot) -> Plan:
     failover, move = risks.primary_lost(pool, heirs), risks.planned_move(pool, heirs)
     lost, second = risks.helpers_lost(pool), risks.heirs_lost(pool, heirs)
     exposed = np.isin(pool.rows, [row for row, risk in lost.items() if not risk.fits])
-    may_host = pool.may_host()
-    invited = pool.lenders & pool.staying & (may_host | pool.leaving[HOME]) & (pool.overload_s(pool.sessions) == 0)
-    invited &= ~exposed & ~exposed[HOME]
+    safe = pool.staying & (~exposed & ~exposed[HOME] | (pool.rows == HOME))
+    invited = safe & pool.lenders & (pool.may_host | pool.leaving[HOME]) & (pool.overload_s(pool.sessions) == 0)
 
     copies, left_s = Copies(pool), [stock.leaving_s or 0.0 for stock in pool.stocks]
     for row in np.flatnonzero(pool.leaving).tolist() if pool.staying.any() else ():
@@ -56,16 +53,15 @@ def make_plan(before: Snapshot) -> Plan:
             copies.hurry(risk, every=risk is failover or risk is move)
     for row in np.flatnonzero(pool.idle & pool.standbys & ~pool.leaving).tolist():
         copies.cover(Risk(pool, pool.whole > 0, pool.rows == row, inf, pool.speeds[row].batch_s), Rank.SPARE)
-    copies.fill_home(may_host)
+    copies.fill_home()
 
     # With no lender, a drain waits for the copies. If they do not catch up in time, it waits for replies to end.
     draining = left_s[HOME] > 0 and not pool.staying.any() and move.prefill_s > MARGIN**2 * MOVE_S
-    outrun = failover.pressing and pool.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
+    outrun = failover.pressing and pool.cell.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
     outgrown, limits = bool(draining or (pool.survivable and outrun)), _limits(pool, failover)
-    moves += [each for each in level(pool, invited) if each.column not in {move.column for move in moves}]
-    surplus = copies.surplus(heirs, 1 + bool(second))
-    orders = copies.orders, copies.hurried, surplus
-    return Plan(moves, *orders, may_host, invited, slow, *limits, outgrown, failover, move)
+    placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
+    moves += [each for each in level(pool, free) if each.column not in placed]
+    return Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move)
 
 
 def _moved(pool: Snapshot, moves: list[Move]) -> Snapshot:
@@ -84,8 +80,8 @@ def _heirs(pool: Snapshot) -> tuple[Flags, Flags]:
     matters only if one of them has nearly everything. The one that is kept warm stays so until another is much quicker.
     """
     rows = pool.standbys & ~pool.leaving if (pool.standbys & ~pool.leaving).any() else pool.standbys
-    most_s, lenders = failover_s(pool.speeds[HOME]), pool.lenders & ~pool.leaving & pool.inheritable
-    seconds = np.array([risks.alone_s(pool, row) if rows[row] else inf for row in pool.rows.tolist()])
+    most_s, lenders = failover_s(pool.speeds[HOME]), pool.lenders & ~pool.leaving & bool(pool.cell.standbys)
+    seconds = np.array([Risk(pool, pool.whole > 0, pool.rows == n).prefill_s if rows[n] else inf for n in pool.rows])
     in_time = seconds <= max(most_s, seconds.min() + MOVE_S)
     costs = np.where(in_time, seconds + most_s * (pool.room < pool.stocks[HOME].peak), inf)
     slow = rows & (costs > costs.min() + MOVE_S) & (not pool.lenders.any() or costs.min() <= MOVE_S)
@@ -99,7 +95,7 @@ def _limits(pool: Snapshot, failover: Risk) -> tuple[Floats, float]:
     most, most_s = np.full(len(pool.rows), inf), max(failover_s(pool.speeds[HOME]), MOVE_S)
     if not (pool.survivable and failover.heirs.any()):
         return most, inf
-    spent = (failover.prefill_s + sum(pool.others_s)) / most_s
+    spent = (failover.prefill_s + sum(pool.cell.others_s)) / most_s
     for row in np.flatnonzero(failover.heirs).tolist():
         most[row] = most_sessions(pool.speeds[row], spent * failover.rates[row]) - failover.each
     rows, cold = pool.standbys | pool.lenders | (pool.rows == HOME), most_s * float(failover.rates.sum())

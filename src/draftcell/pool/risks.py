@@ -2,10 +2,11 @@
 
 from dataclasses import dataclass, replace
 from functools import cached_property
+from math import inf
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, prefill_rate
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
@@ -20,8 +21,8 @@ class Risk:
     pool: Snapshot
     texts: Flags
     heirs: Flags
-    most_s: float  # of prefill, that the forecast has time for
-    aim_s: float  # to which copies keep it
+    most_s: float = inf  # of prefill, that the forecast has time for
+    aim_s: float = inf  # to which copies keep it
     inherited: int = 0  # sessions whose turns the heirs would share, if the risk is to hold while they are there
     newcomers: tuple[int, ...] = ()  # the cold tokens of each that has been admitted since the snapshot
 
@@ -45,7 +46,7 @@ class Risk:
     @property
     def kept(self) -> Floats:
         """The turns that are set aside for each heir's own riders."""
-        kept: Floats = self.pool.homes * np.ceil(OWN_PART * self.each)
+        kept: Floats = self.pool.named(self.pool.cell.homes) * np.ceil(OWN_PART * self.each)
         return kept
 
     @cached_property
@@ -86,50 +87,44 @@ class Risk:
         return float(max(together_s, longest_s, alone_s, self.lag_s)) if len(columns) or self.newcomers else 0.0
 
 
-def supposing(pool: Snapshot, texts: Flags, heirs: Flags, most_s: float) -> Risk:
-    return Risk(pool, texts, heirs, most_s, MARGIN**2 * most_s)
-
-
-def alone_s(pool: Snapshot, row: int) -> float:
-    """How long one verifier would take to prefill the whole cell."""
-    return supposing(pool, pool.whole > 0, pool.rows == row, 0.0).prefill_s
-
-
 def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
     """Copies also allow for an heir to be lost with it, whose rate and warm text then go, and whose cell needs half of
     the time. The cells of one server share that time."""
-    most_s, others_s = failover_s(pool.speeds[HOME]), sum(pool.others_s)
-    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, 0.0, max(int(pool.running[HOME]), 1) * pool.inheritable)
+    most_s, others_s = failover_s(pool.speeds[HOME]), sum(pool.cell.others_s)
+    inherited = max(int(pool.running[HOME]), 1) if pool.cell.standbys else 0
+    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, inherited=inherited)
     rates, aim_s = risk.rates[heirs], most_s / 3
     if len(rates) > 2:
         held = ((pool.whole - pool.least(pool.cold, heirs)) * pool.admitted).astype(float)
         warm = np.bincount(pool.cold[heirs].argmin(axis=0), held, len(rates))
         aim_s = max(float((most_s / 2 * (rates.sum() - rates) - warm).min() / rates.sum()), MARGIN * aim_s)
-    return replace(risk, aim_s=min(aim_s, max(MARGIN * most_s - others_s, aim_s / (1 + len(pool.others_s)))))
+    return replace(risk, aim_s=min(aim_s, max(MARGIN * most_s - others_s, aim_s / (1 + len(pool.cell.others_s)))))
 
 
 def planned_move(pool: Snapshot, heirs: Flags) -> Risk:
-    """Without lending the successor must come to have everything, since no helper goes on checking any of it."""
-    lend = bool(pool.lenders.any())
-    movers = pool.successor | (heirs & lend)
-    return Risk(pool, pool.whole > 0, movers & pool.successor.any(), MOVE_S, MARGIN**2 * MOVE_S * lend)
+    """Without lending the successor must come to have everything. Texts that it may not have stay where they are."""
+    lend, successor = bool(pool.lenders.any()), pool.named([pool.successor])
+    movers = (successor | (heirs & lend)) & successor.any()
+    return Risk(pool, ~(successor @ pool.barred), movers, MOVE_S, MARGIN**2 * MOVE_S * lend)
 
 
 def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
-    """By row. The texts of a helper that is leaving are on their way elsewhere, and count under HOME with a site's."""
+    """By row, but for those that are leaving, whose texts are on their way. A site's loss of all is under HOME."""
     risks, holder = {}, np.where(pool.leaving[pool.host], HOME, pool.host)
-    for row in _holding_much(pool, holder, pool.staying):
-        round_s = pool.running[row] / pool.turns_s[row]
-        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], round_s)
-        risks[row] = supposing(pool, holder == row, pool.staying & (pool.rows != row), most_s)
-    if pool.on_site:
-        risks[HOME] = supposing(pool, pool.host > HOME, pool.rows == HOME, failover_s(pool.speeds[HOME]))
+    held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(pool.rows))
+    little = pool.speeds[HOME].chunk_s * pool.rates[pool.staying].max(initial=0)  # as on most helpers of a wide pool
+    for row in np.flatnonzero(held * pool.caches > little).tolist():
+        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row])
+        risks[row] = Risk(pool, holder == row, pool.staying & (pool.rows != row), most_s, MARGIN**2 * most_s)
+    if pool.cell.on_site:
+        most_s = failover_s(pool.speeds[HOME])
+        risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN**2 * most_s)
     return risks
 
 
 def heirs_lost(pool: Snapshot, heirs: Flags) -> list[Risk]:
     """After a failover each heir checks what it had warm, and its part of the rest. Two losses are allowed for."""
-    if not (pool.whole_pool and np.count_nonzero(heirs & pool.lenders) > 2):
+    if not (set(pool.cell.lenders) <= set(pool.names) and np.count_nonzero(heirs & pool.lenders) > 2):
         return []
     planned, risks = np.where(heirs[:, None], pool.planned, pool.whole), []
     holder = np.where(planned.min(axis=0) < pool.whole, planned.argmin(axis=0), NOWHERE)
@@ -141,10 +136,3 @@ def heirs_lost(pool: Snapshot, heirs: Flags) -> list[Risk]:
             aim_s = most_s - pool.whole[holder == NOWHERE].sum() * part / rest
             risks.append(Risk(pool, holder == row, heirs & (pool.rows != row), most_s / MARGIN, aim_s))
     return risks
-
-
-def _holding_much(pool: Snapshot, holder: Ints, heirs: Flags) -> list[int]:
-    """A wide pool has many helpers with so little that any heir could prefill it in a batch."""
-    held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(heirs))
-    rows: list[int] = np.flatnonzero(held > pool.speeds[HOME].chunk_s * pool.rates[heirs].max(initial=0)).tolist()
-    return rows

@@ -1,29 +1,45 @@
 """All that a review knows of one cell's pool, as plain values."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
+from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
-from draftcell.pool.forecast import ROUND_S, may_host, prefill_rate
+from draftcell.pool.forecast import ROUND_S, loan_s, may_host, prefill_rate, turn_s
 from draftcell.protocol.lending import Stock
 
 HOME, NOWHERE = 0, -1
 
 
 @dataclass
+class Surroundings:
+    """What a review needs to know of the cell and its server."""
+
+    standbys: list[str]  # that could take it over. With none, it admits by its own capacity alone.
+    lenders: list[str]  # the servers that may check its sessions, if any
+    homes: list[str]  # of the other cells
+    others_s: list[float]  # the failovers of the other cells that this server leads, which would be lost with it
+    own: Stock  # this server's verifier
+    tokens_s: float  # that a reply usually gains
+    most_sessions: int  # that this server's verifier has turns for
+    reserve: bool  # the cell has one, so a single standby can take over
+    on_site: bool  # it goes on if it is cut off, and so must be able to lose all of its helpers
+
+
+@dataclass
 class Snapshot:
     """Tables have a row for each working verifier, and a column for each text. Row 0 is the primary's own."""
 
+    cell: Surroundings
+    names: list[str]  # of the helpers
     stocks: list[Stock]  # as each last said. Their `sessions` are those of other cells.
     trips_s: Floats
     prefixes: Floats  # the tokens that each lacks, of the parts that several texts share
-    standbys: Flags  # that could take the cell over
-    lenders: Flags
-    homes: Flags  # of other cells
     idle: Flags
     claimed: Flags  # the last review counted on it for a failover
-    successor: Flags  # of a planned move, if one is wanted
+    successor: str  # of a planned move, if one is wanted
 
     host: Ints  # by column: its row, or NOWHERE
     whole: Ints  # its length
@@ -40,15 +56,9 @@ class Snapshot:
     rank: Ints  # in that queue
     barred: Flags  # it must not have the text
 
-    most_at_home: float  # sessions that the primary's verifier has turns for, beside those of other cells
-    with_checks: float  # tokens that its next batch could prefill beside its checks
+    with_checks: float  # tokens that the primary's next batch could prefill beside its checks
     kept: float  # of any cache, for sessions that resume
-    tokens_s: float  # that a reply usually gains
-    others_s: list[float] = field(default_factory=list)  # the failovers of its other cells, which would come together
-    whole_pool: bool = True  # no server of it is lost already
-    inheritable: bool = True  # some standby could take the cell over. If not, it admits by its own capacity alone.
-    survivable: bool = True  # enough servers would be left to go on without the primary
-    on_site: bool = False  # the cell goes on if it is cut off, and so must be able to lose all of its helpers
+    caches: bool  # the verifiers have them
 
     def __post_init__(self) -> None:
         stocks = self.stocks
@@ -56,23 +66,43 @@ class Snapshot:
         self.speeds = [stock.speed for stock in stocks]
         numbers = [(s.urgent_tokens, s.room, s.free, s.top_up, s.sessions, s.starting, s.speed.turns_s) for s in stocks]
         self.urgent, self.room, self.free, self.top_ups, others, starting, self.turns_s = np.array(numbers, float).T
+        self._first_s: Floats = np.array([turn_s(speed, 0) for speed in self.speeds])
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
+        # A loan waits for two batches, and a helper that has come to expect slow ones may be twice as slow again.
+        least = self.turns_s[HOME] * min(1 / 2, self.speeds[HOME].batch_s / (RESERVE_S / 4))
+        self.lenders: Flags = self.named(self.cell.lenders) & (self.turns_s >= least)
+        self.standbys, self.most_at_home = self.named(self.cell.standbys), self.cell.most_sessions - others[HOME]
+        self.survivable = len(stocks) > 2 or self.cell.reserve  # or the primary's loss would stop the cell anyway
         self.staying: Flags = (self.lenders | (self.rows == HOME)) & ~self.leaving
         self.hosted: Ints = np.bincount(self.host[self.host >= 0], minlength=len(stocks))
         self.sessions: Floats = others + self.hosted
+        self._loans_s: Floats = np.array(list(map(loan_s, self.speeds, self.trips_s, self.hosted))) * (self.rows > HOME)
         self.running: Floats = self.sessions - starting  # since the rest are not yet admitted
         self.rates: Floats = np.array(list(map(prefill_rate, self.speeds, self.running.tolist())))
+
+    def named(self, names: list[str]) -> Flags:
+        return np.array([False, *(name in names for name in self.names)])
 
     def overload_s(self, sessions: Floats) -> Floats:
         """By how much each one's round of turns would be too long, with one more session than these."""
         overload_s: Floats = np.maximum((sessions + 1) / self.turns_s - ROUND_S, 0)
         return overload_s
 
+    @cached_property
     def may_host(self) -> Flags:
-        """Some other verifier could make up for the loss of each in time."""
-        speeds = self.speeds
-        heirs = sorted(np.flatnonzero(self.staying).tolist(), key=lambda row: speeds[row].batch_s + speeds[row].late_s)
-        return np.array([any(may_host(speeds[row], speeds[h]) for h in heirs[:2] if h != row) for row in self.rows])
+        """By choice: some other verifier could make up for its loss in time. With no caches, offered slots do more."""
+        speeds, staying = self.speeds, np.flatnonzero(self.staying & self.caches).tolist()
+        heirs = sorted(staying, key=lambda row: speeds[row].batch_s + speeds[row].late_s)[:2]
+        return np.array([any(may_host(speeds[row], speeds[h]) for h in heirs if h != row) for row in self.rows])
+
+    def turn_s(self, sessions: Floats) -> Floats:
+        """With so many on each. A helper that may not host by choice counts as full, so it only relieves a fuller.
+
+        On a full one, a loan travels while it would have waited anyway.
+        """
+        rounds_s, least_s = sessions / self.turns_s, ROUND_S * ((self.rows > HOME) & ~(self.may_host & self.staying))
+        each_s: Floats = self._first_s + np.maximum(rounds_s, self._loans_s + rounds_s.clip(least_s, ROUND_S))
+        return each_s
 
     def least(self, table: Ints, rows: Flags) -> Ints:
         """What the best of these verifiers lacks of each text, by that table."""

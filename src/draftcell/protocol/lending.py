@@ -107,7 +107,6 @@ class Loan(Struct, array_like=True, gc=False):
     excerpt: Excerpt
     draft: list[Count]
     parents: Sequence[int]
-    hosted: bool = False  # the lender alone checks this session, so it must keep the text
 
 
 class Borrow(Message):

@@ -12,7 +12,7 @@ from draftcell.cell.handover.rule import Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.engine.lending.guard import Guard
-from draftcell.pool.forecast import MOVE_S
+from draftcell.pool.forecast import MARGIN, MOVE_S
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
@@ -21,12 +21,10 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ANSWER_S
 
 CROWD = 1.02  # the growth in linked phones that counts as one
-SLOWER = 1.25  # times as long; like verifiers are measured to differ by less
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
 SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
 RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use its relay until their own links wake
 HUSH_S = 1.0  # for every phone to hear that it must stop drafting, and for the last drafts to go up
-BUSIER = 1.5  # times the riders; a standby that is being prefilled is not given up for one that is much like it
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
@@ -132,7 +130,7 @@ class Handover:
             return True
         if not plight.pooled and self._guard.move_s > MOVE_S and now > self._draining_since + PROMISED_RESUME_S:
             roomy = [each.condition for each in wanted if not each.condition.lacks(plight.sessions)]
-            if any(BUSIER * each.seats < successor.condition.seats for each in roomy):
+            if any(each.seats < MARGIN**2 * successor.condition.seats for each in roomy):
                 successor.passed_over_at = now  # its own riders leave its copies no time to catch up
         unready = len(wanted) > 1 and successor.unready(plight.sessions, now)
         return bool(unready) and self._await(successor, STRAGGLERS_S, now)
@@ -162,7 +160,7 @@ class Handover:
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
         # Whatever holds the move, since a slow verifier is then measured again.
-        self._poll(successor, planned=True, slower=self._thinning and successor.batch_s > SLOWER * load.batch_s)
+        self._poll(successor, planned=True, slower=self._thinning and MARGIN * successor.batch_s > load.batch_s)
         if (own.draining or self.closing or not self.held) and not no_room and not self._guard.ready_for(name, now):
             self.unsafe = sessions > 0
             self.held = self.held or f"the sessions are still being prefilled for {name}"

@@ -11,23 +11,20 @@ from dataclasses import dataclass
 from math import inf
 
 import numpy as np
-from msgspec.structs import replace
 
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.engine.lending.helpers import Helper, Helpers
-from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
-from draftcell.pool.forecast import ROUND_S, Loss, hosting, slack_s
-from draftcell.protocol.lending import Borrow, Lent, Need, Offer
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
+from draftcell.pool.forecast import ROUND_S, Loss, hosting, slack_s, slots
+from draftcell.protocol.lending import Borrow, Lent, Loan, Need, Offer
+from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
-from draftcell.sessions.erasures import owner
 
 LACKING = Verdict([], Finish.NOT_YET)
 
@@ -59,10 +56,7 @@ class Out:
 class Borrower:
     """Owns one cell's turns that are out on loan."""
 
-    def __init__(
-        self, context: Context, scheduler: CellScheduler, helpers: Helpers, overflow: Overflow, loop: BatchLoop
-    ) -> None:
-        self._overflow = overflow
+    def __init__(self, context: Context, scheduler: CellScheduler, helpers: Helpers, loop: BatchLoop) -> None:
         self._context = context
         self._scheduler = scheduler
         self._helpers = helpers
@@ -73,7 +67,7 @@ class Borrower:
         self._ask_at = 0.0
         self._asked: list[str] = []
 
-    def tick(self, now: float, elapsed_s: float, neighbours: list[str], max_batch: int) -> None:
+    def tick(self, now: float, neighbours: list[str], max_batch: int) -> None:
         """`neighbours` are the servers to ask: none while the cell's own verifier is enough."""
         for serial, out in list(self._out.items()):
             lender = out.lender
@@ -88,16 +82,8 @@ class Borrower:
             self._asked = [name for name in neighbours if name not in hosts]
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
-        placement, most = self._scheduler.placement, max(max_batch // 2, 1)
-        if self._helpers.passed_on and not placement.prefill.needed:
-            self._send_passed_on(most, now)
-        if placement.abroad and not placement.prefill.needed:
-            self._send_foreign(most, now)
-        if placement.spilled:
-            for helper, turns in self._overflow.due(elapsed_s, most):
-                self._lend(helper, Room(turns, helper.number, 0, self._overflow.seats.get(helper), due=True), now)
-        elif placement.texts and placement.hosted.any():
-            self._send_due(most, now)
+        if self._scheduler.placement.hosted.any():
+            self._send_due(max(max_batch // 2, 1), now)
             if not self._scheduler.deadlines.outgrown:
                 self._send_winners(now)
 
@@ -107,10 +93,12 @@ class Borrower:
             return
         helper, prefill = self._helpers.named(lender), self._scheduler.placement.prefill
         helper.engine = offer.engine
-        helper.offered_at, own = now, replace(prefill.pace.speed, chunk_s=prefill.pace.chunk_s * prefill.needed)
-        room = Room(offer.slots, helper.number, offer.drafted_tokens, helper.lendable if prefill.needed else None)
-        if room.seats is not None and self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
-            room.seats = room.seats & (self._scheduler.controller.waits_s(now) > hosting(own, own)[0])
+        helper.offered_at, own = now, prefill.pace.speed
+        room = Room(offer.slots, helper.number, offer.drafted_tokens, helper.lendable)
+        if not prefill.needed:
+            room.seats = self._scheduler.checkable()
+        elif self._scheduler.deadlines.outgrown:  # spare slots would let replies outrun copies
+            room.seats = helper.lendable & (self._scheduler.controller.waits_s(now) > hosting(own, own)[0])
             room.drafted_tokens = 0
         room.most_waited_s = slack_s(own, Loss(_patience_s(offer) + TICK_S))
         self._lend(helper, room, now, offer)
@@ -125,24 +113,6 @@ class Borrower:
                 del self._out[lent.serial]
             self._settle(out, part, believed(out.hashes[part], out.engine, lent), lent.objections)
 
-    def _send_passed_on(self, most: int, now: float) -> None:
-        """With no caches, any helper may check them. The first is the one where a crash would hold up fewest riders."""
-        placement, helpers = self._scheduler.placement, self._helpers
-        own = replace(placement.prefill.pace.speed, chunk_s=0.0)
-        after_s, _ = hosting(own, own)
-        due = placement.passed_on() & (self._scheduler.controller.waits_s(now) > after_s)
-        able = [h for h in helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]
-        for helper in sorted(able, key=lambda h: (not h.staying, h.stock.sessions)) if due.any() else ():
-            self._lend(helper, Room(most, helper.number, NO_LIMIT, due, due=True), now)
-
-    def _send_foreign(self, most: int, now: float) -> None:
-        """With no caches, each has a turn as often as its helper's own riders do."""
-        placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
-        for helper in placement.deal([h for h in self._helpers.up() if now >= self._shunned_until.get(h.name, 0.0)]):
-            seats = placement.hosted_on(helper) & (waits_s >= max(min(helper.round_s, ROUND_S) - RESERVE_S / 4, 0))
-            for _ in range(0, int(np.count_nonzero(seats)), most):
-                self._lend(helper, Room(most, helper.number, NO_LIMIT, seats, due=True), now)
-
     def _send_due(self, most: int, now: float) -> None:
         """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
@@ -151,7 +121,8 @@ class Borrower:
         waits_s = np.where(placement.unserved & (waits_s >= 0), inf, waits_s)
         for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
             helper = self._helpers.numbered[number]
-            (pace_s, _), hosted = hosting(helper.stock.speed, own, helper.round_s), placement.hosted_on(helper)
+            pace_s, _ = hosting(helper.stock.speed, own, helper.round_s)
+            hosted = placement.hosted & (placement.host == number)
             if waits_s[hosted].max() <= pace_s:
                 continue
             seats = hosted & (waits_s > pace_s - after_s / 2)
@@ -161,7 +132,7 @@ class Borrower:
                 self._lend(helper, room, now)
 
     def _send_winners(self, now: float) -> None:
-        """While a helper has a loan, the next waits until it is full. So a busy pool needs few messages."""
+        """While a helper with no free slots has a loan, the next waits until it is full, so as to need few messages."""
         placement, helpers = self._scheduler.placement, self._helpers.numbered
         prices = np.array([0.0, *(helper.stock.price for helper in helpers.values())])
         winners = placement.hosted & self._scheduler.controller.outbidding(now, prices[placement.host])
@@ -169,55 +140,44 @@ class Borrower:
         for out in self._out.values():
             lent[out.lender.number] += len(out.turns) - out.answered
         for number, count in enumerate(counts):
-            if not (count and (helper := helpers[number]).up):
+            if not (count and (helper := helpers[number]).up) or helper.round_s > ROUND_S:  # a full one sells nothing
                 continue
             stock, seats = helper.stock, winners & (placement.host == number)
-            size = max(round(stock.speed.turns_s * stock.speed.batch_s) // 2, 1)
-            enough = stock.speed.turns_s * (
-                2 * stock.speed.batch_s + helper.round_trip_s + TICK_S
-            )  # to keep its verifier busy
-            while count >= (size if lent[number] else 1) and lent[number] < enough:
+            size = max(slots(speed := stock.speed) // 2, 1)
+            enough = speed.turns_s * (2 * speed.batch_s + helper.round_trip_s + TICK_S)  # to keep its verifier busy
+            while count >= (size if lent[number] and stock.price else 1) and lent[number] < enough:
                 self._lend(helper, Room(size, number, NO_LIMIT, seats, price=stock.price), now)
                 count, lent[number] = count - size, lent[number] + size
 
     def _lend(self, helper: Helper, room: Room, now: float, offer: Offer | None = None) -> None:
-        waits_s = self._scheduler.deadlines.counted_s(now) if offer is None else None
-        if barred := self._scheduler.placement.barred(helper):
-            room.seats = np.ones(MAX_SEATS, dtype=bool) if room.seats is None else room.seats.copy()
-            room.seats[barred] = False
+        scheduler, placement = self._scheduler, self._scheduler.placement
+        waits_s, allowed = scheduler.deadlines.counted_s(now) if offer is None else None, ~placement.barred(helper)
+        room.seats = allowed if room.seats is None else allowed & room.seats
         # The process may have been paused since `now`, and deposed meanwhile.
-        if self._scheduler.serving(self._context.clock.time()) and (turns := self._scheduler.take(now, room)):
-            waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in turns]].max())
+        if scheduler.serving(self._context.clock.time()) and (turns := scheduler.take(now, room)):
+            seats, loans = [seat.number for seat, _ in turns], []
+            for seat, (_, job) in zip(seats, turns, strict=True):
+                excerpt = helper.excerpt(seat, placement.texts[seat])
+                loans.append(Loan(excerpt, job.draft, job.parents[: len(job.draft)]))
             self._serial += 1
-            hosted = (self._scheduler.placement.host == helper.number).item
-            loans = [helper.loan(seat.number, job, hosted(seat.number), owner(seat.phone)) for seat, job in turns]
-            for _, job in turns if self._helpers.on_trial else ():
-                self._scheduler.placement.sent(job.session, helper)
-            hashes = [loan.excerpt.whole for loan in loans]
-            until = now + _patience_s(offer)
+            hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
             self._out[self._serial] = Out(helper, turns, hashes, helper.engine, now, until, offer is None)
-            offered_at = offer.sent_at if offer else None
-            borrow = Borrow(self._context.cell, self._serial, offered_at, loans, waited_s, room.price is not None)
-            borrow.foreign = helper.engine != self._scheduler.placement.prefill.engine
+            borrow = Borrow(self._context.cell, self._serial, offer.sent_at if offer else None, loans)
+            borrow.waited_s = 0.0 if waits_s is None else float(waits_s[seats].max())
+            borrow.bidding, borrow.foreign = room.price is not None, helper.engine != placement.prefill.engine
             self._context.send(helper.name, borrow)
 
     def _settle(self, out: Out, part: slice, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left
         out means that it had no room."""
-        helper, turns, checked, refused = out.lender, out.turns[part], [], []
+        helper, turns, placement, checked, ended = out.lender, out.turns[part], self._scheduler.placement, [], []
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             if seat.job is job and verdict.tokens:
                 helper.known[seat.number] = job.session, job.position + len(verdict.tokens)
                 checked.append(seat.number)
-                self._helpers.on_trial.pop(job.session, None)
             elif seat.job is job and (reason := objections.get(job.session)) != "":
-                if reason:
-                    self._helpers.objectors.setdefault(job.session, set()).add(helper.name)
-                    refused.append((seat, reason))
-                self._scheduler.placement.lacking(helper, seat.number)
+                ended += [(seat, reason or "")] * placement.lacking(helper, seat.number, reason is not None)
         self._loop.lent(self._scheduler, turns, verdicts, out.engine, out.due)
-        for seat, reason in refused:
-            if self._scheduler.placement.hopeless(seat.number):
-                self._scheduler.reject(seat, reason, self._context.clock.time())
-        if self._scheduler.placement.texts:
-            self._scheduler.placement.checked_on(helper, checked)
+        for seat, reason in ended:
+            self._scheduler.reject(seat, reason, self._context.clock.time())
+        placement.checked_on(helper, checked)

@@ -9,15 +9,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from draftcell.engine.lending.helpers import Helpers
-from draftcell.engine.lending.overflow import Overflow
 from draftcell.engine.lending.placement import Placement
-from draftcell.engine.lending.survey import Surroundings, Survey
+from draftcell.engine.lending.survey import Survey
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import AT_ONCE
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
-from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s
+from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
-from draftcell.pool.snapshot import HOME
+from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.phone import Request
@@ -28,7 +27,9 @@ class Guard:
 
     def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
         self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
-        self.overflow = Overflow(helpers)
+        self.most_s = inf  # of prefill, that a failover has time for
+        self.move_s = 0.0  # of prefill, that the planned handover would leave to do
+        self.hosted = self.outgrown = False  # some sessions are on other verifiers; see `Plan`
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -48,30 +49,15 @@ class Guard:
         """Of prefill, if this server were lost."""
         return self._placement.recovery_s + self._others_s
 
-    @property
-    def most_s(self) -> float:
-        """That the forecast has time for."""
-        return failover_s(self._placement.prefill.pace.speed)
-
-    @property
-    def outgrown(self) -> bool:
-        return self._latest is not None and self._latest[1].outgrown
-
-    @property
-    def hosted(self) -> bool:
-        """Some sessions are checked on other verifiers."""
-        return self._placement.away > 0
-
-    @property
-    def move_s(self) -> float:
-        """Of prefill, that the planned handover would leave to do."""
-        return self._latest[1].move.prefill_s if self._latest and self._placement.texts else 0.0
-
     def ready_for(self, successor: str, now: float) -> bool:
         """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
         self._helpers.changed |= successor != self._successor
         self._successor, self._wanted_at = successor, now
-        return not self._placement.texts or self._ready(now)
+        return not (self._placement.texts and self._placement.prefill.needed) or self._ready(now)
+
+    def full(self) -> bool:
+        """No verifier of the pool has turns to spare."""
+        return bool(self._latest and (pool := self._latest[0].pool).overload_s(pool.sessions)[pool.staying].all())
 
     def shut(self, now: float) -> bool:
         """New sessions wait for the forecast to fit for as long as a seat is kept, and are then refused."""
@@ -80,20 +66,9 @@ class Guard:
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
         due = now >= self._reviewed_at + REFRESH_EVERY_S
-        if due and not placement.prefill.needed:
-            self._reviewed_at = now
-            placement.spilled = self.overflow.review(self._surroundings(), placement.origins(now), now)
-        elif due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
+        if due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
-
-    def objection(self, session: bytes, request: Request, now: float) -> str:
-        if not (prefill := self._placement.prefill).needed:
-            return ""
-        text = prefill.cache.open(session, request)
-        too_long = prefill.budget.too_long(text)
-        prefill.close(text, now)
-        return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
 
     def has_room(self, session: bytes, request: Request, now: float, new: bool) -> bool:
         placement, prefill = self._placement, self._placement.prefill
@@ -134,9 +109,8 @@ class Guard:
         (survey, plan), text, at_home = self._latest, placement.texts[seat], bool(placement.ready[seat])
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
-        if (at_home and not self._has_turn(plan)) or (
-            cold := survey.cold(seat, text, plan.failover.heirs)
-        ) >= self._refused:
+        cold = survey.cold(seat, text, plan.failover.heirs)
+        if (at_home and not self._has_turn(plan)) or cold >= self._refused:
             return False
         if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s:
             self._refused = cold
@@ -145,7 +119,7 @@ class Guard:
         if at_home and (self._ready(now) or now < self._ready_at + MOVE_S or now > self._nearest[1] + COPY_S):
             if not (move := plan.move.admitting(survey.cold(seat, text, plan.move.heirs))).fits:
                 return False
-            plan.move = move
+            plan.move, self.move_s = move, move.prefill_s
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
         budget.started = self._started = budget.started + at_home
         return True
@@ -153,14 +127,12 @@ class Guard:
     def _has_turn(self, plan: Plan) -> bool:
         """If the copies' lag alone were pressing, they would be hurried for ever, and an heir's riders kept out."""
         failover = plan.failover.admitting(0)
-        lagging = (failover.heirs & failover.pool.homes).any() and failover.lag_s > MARGIN * self.most_s
+        lagging = failover.kept[failover.heirs].any() and failover.lag_s > MARGIN * self.most_s
         return self._placement.prefill.budget.started + 1 <= self._most_started and not lagging
 
     def _ready(self, now: float) -> bool:
-        if self._latest is None:
-            return False
-        survey, plan = self._latest
-        if ready := bool((plan.move.pool.successor & survey.rows([self._successor])).any()) and plan.move.fits:
+        move = self._latest[1].move if self._latest else None
+        if ready := bool(move and move.pool.successor == self._successor and move.heirs.any() and move.fits):
             self._ready_at = now
         return ready
 
@@ -168,9 +140,16 @@ class Guard:
         placement, helpers, budget = self._placement, self._helpers, self._placement.prefill.budget
         if homeless := placement.homeless:  # an heir counted twice the texts that it had checked for the last primary
             budget.refresh(now)
-        around, self._reviewed_at = self._surroundings(), now
-        placement.own = replace(around.own, sessions=around.own.sessions - placement.at_home)
+        own, self._reviewed_at = (around := self._surroundings()).own, now
+        placement.own = replace(own, sessions=own.sessions - placement.at_home)
         placement.most_at_home = around.most_sessions - placement.own.sessions
+        placement.cached_at = {key: at for key, at in placement.cached_at.items() if now < at[1] + PROMISED_WAIT_S}
+        self.most_s, self.hosted = failover_s(own.speed), placement.away > 0
+        busy = self.hosted or placement.passed_on.any() or any(helper.sessions for helper in helpers.all.values())
+        if not (placement.prefill.needed or busy or (around.lenders and own.sessions > ROUND_S * own.speed.turns_s)):
+            helpers.follow([], now)  # with no caches, a verifier that has the turns needs no pool
+            self._latest, self.inheritable_at, helpers.changed, placement.homeless = None, inf, False, False
+            return
         hosts = [helpers.numbered[number].name for number in set(placement.host[placement.host > HOME].tolist())]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)
         if not helpers.heard_all(now) and (placement.away or not placement.texts) and (around.lenders or hosts):
@@ -178,6 +157,7 @@ class Guard:
         helpers.changed = placement.homeless = False
         survey = Survey(placement, helpers.up(), around, self._successor * (now < self._wanted_at + MOVE_S), now)
         self._latest = survey, plan = survey, make_plan(survey.pool)
+        self.move_s, self.outgrown = plan.move.prefill_s, plan.outgrown
         self._move_text(survey, plan, now)
         if homeless:
             budget.refresh(now)
@@ -194,25 +174,21 @@ class Guard:
         for row, column in np.argwhere(plan.hurried).tolist():
             if plan.orders.get((row, column), plan.failover.pool.rank[row, column]) == Rank.NEEDED:
                 placement.copy(seats[column], helpers[row], Rank.NEW, AT_ONCE)
-        for row, column in np.argwhere(plan.surplus).tolist():
-            survey.helpers[row - 1].forget(placement.texts[seats[column]], seats[column])
-        placement.cached_at = {key: at for key, at in placement.cached_at.items() if now < at[1] + PROMISED_WAIT_S}
 
     def _tell_helpers(self, survey: Survey, plan: Plan, now: float) -> None:
         placement, pool, heirs = self._placement, plan.failover.pool, plan.failover.heirs
         self._room = float(pool.room[heirs].sum()) if heirs.any() else inf
-        offering = pool.staying & ~plan.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
+        offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
         for row, helper in enumerate(survey.helpers, start=1):
-            helper.mark(bool(plan.slow[row]))
             helper.claim = ceil(heirs[row] * pool.room[row] / max(self._room, 1) * max(placement.own.peak, 1))
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
-            helper.may_host, helper.lendable[:] = bool(plan.may_host[row]), False
+            helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats] = lendable[row]
             sessions = int(np.count_nonzero(placement.host == helper.number))
-            if helper.sessions and not sessions:
-                helper.poll_at = now  # it may be waiting to stop
-            helper.sessions = sessions
+            if (helper.sessions and not sessions) or helper.cold != plan.slow[row]:
+                helper.poll_at = now  # it may be waiting to stop, or about to stand for election
+            helper.sessions, helper.cold = sessions, bool(plan.slow[row])
         placement.invited = list(compress(survey.helpers, plan.invited[1:]))
         hosts = (pool.speeds[row] for row in np.flatnonzero(pool.hosted).tolist() if row != HOME)
         placement.slowest_host = max(hosts, key=lambda speed: speed.batch_s + speed.late_s, default=pool.speeds[HOME])

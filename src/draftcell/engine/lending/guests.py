@@ -13,8 +13,7 @@ from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.session import TOKEN_BYTES
 
 KEPT_SWEEPS = 20  # with no poll and no loan. They are counted, since a pause or a jump of the clock says nothing.
-FINISHED_SWEEPS = 3  # the last verdict is asked for again if its primary hands over or is lost before saving it
-LIVE_S = 3.0  # after a turn that only this verifier could give
+LIVE_S = 3.0  # after a turn that only this verifier could give, or a last one, which a new primary may ask for again
 MOST_TEXTS = 3 * MAX_SEATS  # for one cell
 
 
@@ -71,7 +70,7 @@ class GuestTexts:
         if verdict.finish:
             self._queue.remove(text)
             text.rank, text.live_until = Rank.NONE, 0.0
-            self._finished[cell, text.entry.key] = self._sweeps + FINISHED_SWEEPS
+            self._finished[cell, text.entry.key] = self._sweeps + round(LIVE_S / STATUS_EVERY_S)
         elif position <= len(text.tokens):
             text.tokens.extend(verdict.tokens[len(text.tokens) - position :])
             # The rest of a longer verdict that was lost is no longer cached, and the text must not seem to lack it.

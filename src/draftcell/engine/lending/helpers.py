@@ -4,22 +4,19 @@ It polls each with its orders, and the answer lists all that the helper holds of
 or a new primary needs no repair of its own. Helpers with nothing to do share a fixed number of polls.
 """
 
-from array import array
 from collections.abc import Mapping
 from math import inf
-from typing import cast
 
 import numpy as np
 
 from draftcell.control.estimates.crowd import one_by_one
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText
-from draftcell.models.base import NO_LIMIT, Job
-from draftcell.pool.forecast import turn_s
+from draftcell.models.base import NO_LIMIT
+from draftcell.pool.forecast import loan_s, turn_s
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.lending import Excerpt, Loan, Rank, Speed, Stock, Warm
+from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
@@ -86,14 +83,11 @@ class Helper:
 
     @property
     def turn_s(self) -> float:
-        return turn_s(self.stock.speed, self.stock.sessions + self.sessions, self.round_trip_s)
+        speed, guests = self.stock.speed, self.sessions
+        return turn_s(speed, self.stock.sessions + guests) + loan_s(speed, self.round_trip_s, guests)
 
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
-
-    def mark(self, cold: bool) -> None:
-        if cold != self.cold:
-            self.cold, self.poll_at = cold, -inf
 
     def forget(self, text: CachedText, seat: int) -> None:
         """It is to drop the text, at once if it would otherwise prefill it for nothing."""
@@ -107,19 +101,13 @@ class Helper:
         self.orders.pop(seat, None)
         self.known.pop(seat, None)
 
-    def excerpt(
-        self, seat: int, session: bytes, request: Request, tokens: "array[int]", owner: bytes | None
-    ) -> Excerpt:
+    def excerpt(self, seat: int, text: CachedText) -> Excerpt:
         """What it lacks of a session, which it is then taken to have."""
-        had, start = self.known.get(seat, (b"", 0))
+        session, tokens, (had, start) = text.entry.key, text.tokens, self.known.get(seat, (b"", 0))
         self.known[seat] = session, len(tokens)
         if had != session:
-            return Excerpt(session, request, 0, tokens.tobytes(), hash_of(tokens), owner or b"")
+            return Excerpt(session, text.request, 0, tokens.tobytes(), hash_of(tokens), text.entry.owner)
         return Excerpt(session, None, min(start, len(tokens)), tokens[start:].tobytes(), hash_of(tokens))
-
-    def loan(self, seat: int, job: Job, hosted: bool, owner: bytes) -> Loan:
-        excerpt = self.excerpt(seat, job.session, job.request, cast("array[int]", job.tokens), owner)
-        return Loan(excerpt, job.draft, job.parents[: len(job.draft)], hosted)
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
         self.stock, self.known, self.poll, self.silent_s, self.awaited_until = stock, {}, 0, 0.0, -inf
@@ -143,9 +131,6 @@ class Helpers:
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
-        self.objectors: dict[bytes, set[str]] = {}  # by session: those whose engines have failed on it
-        self.passed_on: set[bytes] = set()  # those that only the engine at home has failed on
-        self.on_trial: dict[bytes, Helper | None] = {}  # of those, the ones with no token since, and who has them
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}
@@ -213,11 +198,7 @@ class Helpers:
             helper.stock, helper.poll_at, helper.awaited_until = NO_STOCK, helper.polled_at + REFRESH_EVERY_S, -inf
 
     def _poll(self, helper: Helper, texts: Mapping[int, CachedText], now: float) -> None:
-        orders = []
-        for seat, (rank, deadline) in helper.orders.items():
-            text = texts[seat]
-            excerpt = helper.excerpt(seat, text.entry.key, text.request, text.tokens, text.entry.owner)
-            orders.append((excerpt, int(rank), deadline - now))
+        orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]
         self._polls += 1
         state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept
         self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))

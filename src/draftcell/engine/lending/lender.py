@@ -146,15 +146,17 @@ class Lender:
             if text is None or not (began is None or borrow.foreign or any(excerpt.session in each for each in began)):
                 loans.append(None)
                 continue
-            if loan.hosted:
+            if borrow.offered_at is None:  # it alone checks the session, so it must keep the text
                 text.live_until = now + LIVE_S
             position = excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
         if borrow.offered_at is None:
             due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s
-            times = now + LONGEST_WAIT_S, due_at, due_at if borrow.bidding else due_at - RESERVE_S
+            # A bid falls due as it waits, or later turns that are due could pass it for the whole reserve.
+            wanted_at = (now + LONGEST_WAIT_S - borrow.waited_s if borrow.bidding else due_at) - RESERVE_S
+            times = now + LONGEST_WAIT_S, due_at, wanted_at
             self._due.append(Guests(server, borrow.cell, borrow.serial, loans, *times))
-            self._due = deque(sorted(self._due, key=lambda group: group.wanted_at), MAX_SEATS)  # due turns pass bids
+            self._due = deque(sorted(self._due, key=lambda group: group.wanted_at), MAX_SEATS)
         else:
             self.offers.taken(server, borrow.cell, borrow.offered_at, len(loans))
             until = now + MOST_WAITING_BATCHES * self._cost.predict(self._cost.max_batch, 0)
@@ -182,9 +184,8 @@ class Lender:
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         for group in guests:
-            lent = Lent(
-                group.cell, group.serial, [], [], {}, {}, self.price, self.engine.identity, group.first, group.more
-            )
+            lent = Lent(group.cell, group.serial, [], price=self.price, engine=self.engine.identity)
+            lent.first, lent.more = group.first, group.more
             for loan in group.loans:
                 if loan is None:
                     lent.verdicts.append(([], Finish.NOT_YET))
@@ -227,7 +228,7 @@ class Lender:
 
     def _check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
         """The borrower does not know how many tokens this batch has left. A draft leaves one for each slot."""
-        most = max(space.tokens - space.slots - (text.own_missing() if self._prefill.needed else 0), 0)
+        most = max(space.tokens - space.slots - text.own_missing(), 0)
         job.draft, job.parents = job.draft[:most], job.parents[:most]
         return self._prefill.check(text, job, most_prefill, space)
 
@@ -237,7 +238,7 @@ class Lender:
         prefill = self._prefill
         if text not in prefill.cache.texts or job.position > len(text.tokens):
             return True
-        lacks = prefill.needed and bool(text.shared_missing() or text.own_missing() > most_prefill)
+        lacks = bool(text.shared_missing() or text.own_missing() > most_prefill)
         if lacks and not (prefill.queue.holds(text) and text.rank == Rank.URGENT):
             prefill.queue.add(text, Rank.URGENT if text.missing() <= most_prefill else Rank.NEEDED)
         return lacks

@@ -1,34 +1,15 @@
 """Reading a cell's placement and its helpers' answers into a snapshot of the pool."""
 
 from collections import Counter
-from dataclasses import dataclass
 
 import numpy as np
 
-from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.prefill.text import CachedText, Entry
-from draftcell.engine.runner import SLOW
-from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
-from draftcell.protocol.lending import Rank, Stock
-
-
-@dataclass
-class Surroundings:
-    """What a review needs to know of the cell and its server."""
-
-    standbys: list[str]  # that could take it over
-    lenders: list[str]  # the servers that may check its sessions, if any
-    homes: list[str]  # of the other cells
-    others_s: list[float]  # the failovers of the other cells that this server leads, which would be lost with it
-    own: Stock  # this server's verifier
-    running: int  # of the cell's sessions
-    tokens_s: float  # that they gain in all
-    most_sessions: int  # that this server's verifier has turns for
-    reserve: bool  # the cell has one, so a single standby can take over
-    on_site: bool = False  # it goes on if it is cut off
+from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot, Surroundings
+from draftcell.protocol.lending import Rank
 
 
 class Survey:
@@ -49,11 +30,11 @@ class Survey:
         before = {parent: sum(part.tokens for part in parts) for parent, parts in private.items()}
         sizes = [(len(t.tokens), t.entry.tokens + before[t.entry.parent], t.longest) for t in texts]
         self.reply, prompt, longest = np.array(sizes, dtype=np.int64).reshape(-1, 3).T
-        whole = prompt + self.reply
+        whole = np.maximum(prompt + self.reply, 1)
 
         cold = np.tile(whole, (len(stocks), 1))
         rank, unsent, barred = np.full_like(cold, Rank.NONE), np.zeros_like(cold), np.zeros_like(cold, bool)
-        cold[HOME], barred[HOME] = 0, placement.passed_on()[seats]
+        cold[HOME], barred[HOME] = 0, placement.passed_on[seats]
         for column in np.flatnonzero(~placement.ready[seats]).tolist():
             text = texts[column]
             cold[HOME, column] = min(text.missing(), whole[column])
@@ -65,26 +46,23 @@ class Survey:
             if helper.known or helper.orders:
                 cold[row] = np.minimum(np.maximum(self.reply - helper.warm[seats], 0), cold[row])
                 rank[row], unsent[row] = helper.rank[seats], self.reply - helper.ordered[seats]
-            if kept_from := placement.barred(helper):
-                barred[row] = np.isin(seats, kept_from)
+            barred[row] = placement.barred(helper)[seats]
+        cold *= placement.prefill.needed
         # A full cache prefills nothing that can wait, and spare time may never come.
         working = rank <= np.array([[Rank.NEEDED if stock.free > 0 else Rank.NEW] for stock in stocks])
 
         rows = np.full(max((int(placement.host.max()), *(helper.number for helper in helpers))) + 2, NOWHERE)
         rows[[HOME, *(helper.number for helper in helpers)]] = np.arange(len(stocks))
-        # A loan waits for two batches. A helper that stays slow comes to expect it, and may be SLOW times slower still.
-        least = min(stocks[HOME].speed.turns_s / SLOW, placement.prefill.max_batch / (RESERVE_S / 2 / SLOW))
         waited_s, left_s = placement.times_s(seats, now)
         self.pool = Snapshot(
+            around,
+            [helper.name for helper in helpers],
             stocks,
             trips_s=np.array([0.0, *(helper.round_trip_s for helper in helpers)]),
             prefixes=np.array([sum(p.tokens for p in self._common if p.key not in held) for held in self._held], float),
-            standbys=self.rows(around.standbys),
-            lenders=self.rows(around.lenders) & [stock.speed.turns_s >= least for stock in stocks],
-            homes=self.rows(around.homes),
             idle=np.array([False, *(helper.idle for helper in helpers)]),
             claimed=np.array([False, *(helper.claim > 0 for helper in helpers)]),
-            successor=self.rows([successor]),
+            successor=successor,
             host=rows[placement.host[seats]],
             whole=whole,
             to_come=longest - self.reply,
@@ -99,19 +77,10 @@ class Survey:
             planned=np.where(working, np.minimum(unsent.clip(0), cold), cold),
             rank=rank,
             barred=barred,
-            most_at_home=placement.most_at_home,
             with_checks=placement.allowance,
             kept=placement.prefill.budget.kept,
-            tokens_s=around.tokens_s / max(around.running, 1),
-            others_s=around.others_s,
-            whole_pool=set(around.lenders) <= {helper.name for helper in helpers},
-            inheritable=bool(around.standbys),
-            survivable=len(helpers) > 1 or around.reserve,
-            on_site=around.on_site,
+            caches=placement.prefill.needed,
         )
-
-    def rows(self, names: list[str]) -> Flags:
-        return np.array([False, *(helper.name in names for helper in self.helpers)])
 
     def cold(self, seat: int, text: CachedText, heirs: Flags) -> int:
         """What the best of them lacks of a text, which may have come since the snapshot."""

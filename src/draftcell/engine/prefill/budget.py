@@ -62,6 +62,8 @@ class CacheBudget:
 
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
+        if not self._cache.whole:
+            return NO_LIMIT
         wanted, until = self._wanted
         return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.prefill.text import CachedText, Entry
-from draftcell.models.base import Job, Verdict, Verifier
+from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verifier
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_TYPE
@@ -64,11 +64,12 @@ class Cache:
     ) -> CachedText:
         entry, request = self._entries.get(session), request.laid_out()
         if entry is None:
-            *shared, own = self._verifier.parts(session, request)
+            *shared, own = self._verifier.parts(session, request) if self.whole else (Part(session, 0),)
             for place, part in enumerate(shared):
                 entry = self._entries.get(part.key) or self._add(part.key, part.tokens, entry)
                 entry.common = place < request.common
             entry = self._add(session, own.tokens, entry)
+            entry.held = 0 if self.whole else NO_LIMIT  # with no cache, no text lacks anything
         # Two copies of a request can differ in which blocks are shared, and the entry hangs from the first one's.
         request = entry.request = entry.request or request
         parts = [entry]
@@ -90,7 +91,7 @@ class Cache:
         if not text.entry.texts:
             for part in (*text.shared, text.entry):
                 part.used_at = now
-            if not text.entry.awaited:
+            if not (text.entry.awaited and self.whole):
                 self._remove(text.entry)
 
     def prefixes(self) -> list[bytes]:
@@ -204,7 +205,7 @@ class Cache:
     def _drop(self, entry: Entry) -> None:
         self._verifier.forget(entry.key)
         self._holding.discard(entry)
-        self.held -= entry.held
+        self.held -= entry.held * bool(self.whole)
         entry.held, entry.job = 0, None
         for text in entry.texts:
             text.checked_at = 0.0

@@ -16,10 +16,11 @@ class PrefillPace:
     Estimates choose a size, but never one that no batch could hold, and never nothing.
     """
 
-    def __init__(self, cost: VerifierCost, max_batch_tokens: int) -> None:
+    def __init__(self, cost: VerifierCost, max_batch_tokens: int, needed: bool = True) -> None:
         self.spare_s = inf  # for prefill, that the deadlines left in the last batch
         self.brief_until = -inf  # a cell is about to move here, and its turns must find no long batch running
         self._cost = cost
+        self._needed = needed
         self._max_batch_tokens = max_batch_tokens
 
     @property
@@ -40,7 +41,7 @@ class PrefillPace:
     def speed(self) -> Speed:
         cost, batch_s = self._cost, self.batch_s
         chunk_s = min(self.chunk_s, max(self._max_batch_tokens - cost.max_batch, 1) * cost.prefill_token_s)
-        return Speed(batch_s, chunk_s, cost.late_s, cost.turns_s, 1 / cost.prefill_token_s)
+        return Speed(batch_s, chunk_s * self._needed, cost.late_s, cost.turns_s, 1 / cost.prefill_token_s)
 
     @property
     def slot_tokens(self) -> float:

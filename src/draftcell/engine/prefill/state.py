@@ -11,6 +11,7 @@ from draftcell.models.base import Job, Verifier
 from draftcell.pool.forecast import prefill_rate
 from draftcell.protocol.engines import identity
 from draftcell.protocol.lending import Rank
+from draftcell.protocol.phone import Request
 
 REFRESH_EVERY_S = 0.25
 PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
@@ -33,12 +34,21 @@ class Prefill:
         self.queue = PrefillQueue(self.cache)
         self.ahead = Ahead(verifier, self.cache, self.queue)
         self.budget = CacheBudget(self.cache)
-        self.pace = PrefillPace(cost, verifier.max_batch_tokens)
+        self.pace = PrefillPace(cost, verifier.max_batch_tokens, self.needed)
         self._refresh_at = 0.0
 
     def check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
         """Put a check in the batch. False if it does not fit."""
         return self.cache.check(text, job, most_prefill, space) if self.needed else space.add(job)
+
+    def too_long(self, session: bytes, request: Request, now: float) -> str:
+        """Why no cache like this one could ever hold the session, if none could."""
+        if not self.needed:
+            return ""
+        text = self.cache.open(session, request)
+        too_long = self.budget.too_long(text)
+        self.close(text, now)
+        return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
 
     def recovering(self) -> bool:
         """Phones are waiting for more prefill than can go beside the usual checks."""

@@ -1,8 +1,8 @@
 """Whether a request may have a seat."""
 
 import zlib
-from collections.abc import Collection
-from math import ceil
+from collections.abc import Callable, Collection
+from math import ceil, inf
 
 from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.seating.capacity import Capacity
@@ -33,14 +33,20 @@ def _retry_s(phone: str, now: float, mean_s: float) -> float:
 
 
 class Admission:
-    """Sessions that resume go first, and then staff. While a cell is full, its riders take turns at the seats."""
+    """Sessions that resume go first, and then staff. While a cell is full, its riders take turns at the seats.
 
-    def __init__(self, capacity: Capacity, seated: Collection[str]) -> None:
+    A pool that has lost a server may have spent its reserve on the turns. Until it has won that back, each newcomer
+    takes the place of two, so the cell thins out without ever being shut.
+    """
+
+    def __init__(self, capacity: Capacity, seated: Collection[str], pool_full: Callable[[], bool] = bool) -> None:
         self._seated = seated
+        self._pool_full = pool_full
         self._staff: dict[str, float] = {}
         self._capacity = capacity
         self._resuming: dict[str, float] = {}
         self._line_until = 0.0
+        self._most = inf  # seats, while the cell is thinning out
 
     def forget(self, now: float) -> None:
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
@@ -59,9 +65,14 @@ class Admission:
 
     def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
         self._resuming.pop(phone, None)
-        seats = self._capacity.for_new()
+        if not (self._pool_full() and self._capacity.overfull(len(self._seated))):
+            self._most = inf
+        elif self._most == inf:
+            self._most = len(self._seated)
+        seats = int(min(self._capacity.for_new(), self._most))
         free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
         if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
+            self._most = max(self._most - 1, 1)
             return None
         if not had_turn:
             self._line_until = now + LINE_KEPT_S

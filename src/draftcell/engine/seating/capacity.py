@@ -101,6 +101,10 @@ class Capacity:
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats, self.by_cpu())
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
+    def overfull(self, seats: int) -> bool:
+        """The verifier's round is longer than calm allows."""
+        return seats + self._elsewhere() + self._hosted() > sessions(self._cost)
+
     def for_resumes(self) -> int:
         """Tokens need no uplink, so this may be more than the uplink has shares for."""
         by_uplink = self._controller.reserves.most_seats * MAX_SEATS // MAX_ADMITTED

@@ -79,10 +79,6 @@ class Seats:
     def _unrenewed(self, seat: Seat, until: float) -> bool:
         return seat.until == until and self.by_number.get(seat.number) is seat
 
-    def running(self) -> dict[bytes, int]:
-        """The seat of each session that has turns."""
-        return {seat.session.id: n for n, seat in self.by_number.items() if seat.running and seat.session is not None}
-
     def reserve(self, phone: str, now: float) -> Seat:
         """Keep a seat for a phone. It has no share until the next call of `share_out`."""
         seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + SEAT_KEPT_S)

@@ -81,9 +81,10 @@ class SessionManager:
         self._contests = Contests()
         self._composer = composer
         self._guard = guard
+        self._prefill = scheduler.placement.prefill
         self._room = room
         self._engines = engines
-        self._admission = Admission(room, self._seats.by_phone)
+        self._admission = Admission(room, self._seats.by_phone, guard.full)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
@@ -187,7 +188,7 @@ class SessionManager:
 
     def _free_stranded(self, now: float) -> None:
         placement = self._scheduler.placement
-        for engine in placement.needed_engines() if placement.abroad else ():
+        for engine in placement.needed_engines() if placement.foreign.any() else ():
             for number in (placement.engines == engine).nonzero()[0] if self._engines.lost(engine, now) else ():
                 seat = self._seats.by_number[number]
                 if seat.connection is not None:
@@ -385,7 +386,7 @@ class SessionManager:
             else:
                 self._refuse(connection, ask.ticket, (RETRY_S, NO_VERIFIER), now)
             return
-        if reason := objection or self._unfit(engine, request) or self._guard.objection(name, request, now):
+        if reason := objection or self._unfit(engine, request) or self._prefill.too_long(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
         if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):
