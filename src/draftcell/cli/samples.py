@@ -95,7 +95,7 @@ def samples(
             asyncio.run(ask_all(file))
         except ClientError as error:
             sys.exit(f"draftcell: {error}; {out} keeps the replies so far, so run this again")
-    print(f"Added {len(wanted) - len(refused)} replies to {out}. Name it as `corpus` in the fleet file, and reload.")
+    print(f"Added {len(wanted) - len(refused)} replies to {out}. Name it as `corpus` in the fleet file, and apply.")
     sys.exit(bool(refused))
 
 

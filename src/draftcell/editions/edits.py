@@ -7,7 +7,7 @@ from typing import Any
 from draftcell.settings import PORTS, Fleet, ServerSettings
 
 NAMED_BY = {"servers": "name", "cells": "id"}
-SHOWN_CHARS = 70
+SHOWN_CHARS = 200
 
 
 def changes(old: dict[str, Any], new: dict[str, Any], within: str = "") -> Iterator[str]:

@@ -292,7 +292,8 @@ class PhoneConnection:
         host, self.host, self._link = self.host, None, None
         self._listener.strangers.discard(self)
         self._listener.lobby.waiting.pop(self, None)
-        if self.throttle is not None:
-            self.throttle.close()
+        throttle, self.throttle = self.throttle, None  # it refers back, and old cycles are seldom collected
+        if throttle is not None:
+            throttle.close()
         if host is not None:
             host.departed(self)
