@@ -27,7 +27,7 @@ The other ways were weighed by reasoning, unless a figure is given.
 | What does a cut cost? | Nothing but a short hold, by rule 1 | A term of rule 3 at every cut would need no rule 1, but phones of 0.4.0 would wait for as long as the cut lasted. |
 | When do the two commit alone? | Once another standby owes a write for 0.1 s | Always. That is quicker for far stations, but a site that burnt down would then take acknowledged tokens with it. |
 | Whom does a site's census ask? | Only the disk | All who answer. The ordinary census that ends a doubt does that a moment later. |
-| How soon does a site begin its term? | After 1 s in which neither hears a primary | At the store's timeout, which is 2 to 4 s. At once, it would put the cell in doubt where a takeover leaves none. |
+| How soon does a site begin its term? | After 1 s in which neither hears a primary, or 0.5 s if nothing else answers either | At the store's timeout, which is 2 to 4 s. At once, it would put the cell in doubt where a takeover leaves none. |
 | What does a primary do that has lost the site? | It stands aside after 1 s | Taking a census in place. An election already has every case, and says what it waits for. |
 
 ## What was guessed wrong

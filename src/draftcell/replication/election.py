@@ -82,7 +82,7 @@ class Election:
             self._decide(self._context.clock.time())
 
     def _on_site(self, now: float) -> Claim | None:
-        """Any claim through the store is given a moment first, since it may leave no doubt."""
+        """A claim through the store may leave no doubt, so it is given a moment, and two if any could be made."""
         context = self._context
         if now >= self._asked_disk_at + HEARTBEAT_S:
             self._asked_disk_at = now
@@ -90,7 +90,8 @@ class Election:
         claim = on_site(self._poll(now))
         self._site_lost_at = min(self._site_lost_at, now) if claim else inf
         waited_s = now - max(self._site_lost_at, self._began_at) - context.longest_round_trip_s(context.candidates)
-        return claim if waited_s > ABSENT_S else None
+        alone = self.newest is None and self._answers.keys() <= set(context.site)
+        return claim if waited_s > (ANSWER_S if alone else ABSENT_S) else None
 
     def _read(self) -> None:
         context = self._context
