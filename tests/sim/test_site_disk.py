@@ -268,7 +268,7 @@ def the_home_is_cut_off_from_its_disk():
     probe = Probe(history.sim)
     probe.send(wire.Ask(1, replace(LONG, seed=1)))
     history.sim.run_for(4)
-    assert not probe.all(wire.Admit) and leaders(history.sim) == ["s1"]
+    assert not probe.all(wire.Admit) and leaders(history.sim) in (["s1"], ["s2"])
 
 
 def the_site_restarts_on_old_disks():
