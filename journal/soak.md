@@ -17,3 +17,23 @@ The bench kept each vanished phone's three sockets open for ever. By then that w
 
 The bench now frees those sockets after 12 minutes, by when every server has given them up. With that and the fix of the leak, the same seed kept every promise, and the phones' processes stayed under half a core.
 It seated 958 phones on average, and gave 6,542 tokens a second. The other two servers levelled off at 165 and 169 MB.
+
+## Memory while phones come and go
+
+With TLS, a server of 0.4.0 grew from 137 to 213 MB over 60,000 arrivals. The guess was the TLS library's two buffers of 263 kB for each link. `benchmarks/arrivals.py` showed that they are the lesser cause.
+Each row is one run, and gives MB at the first and the last count.
+
+| Links; arrivals | Changes | Main process | Front |
+| --- | --- | --- | --- |
+| 2,400; 8,000 to 40,000 | None | 120 to 165 | 175 to 191, and rising by 4 in the last 8,000 |
+| The same | Small buffers | 121 to 169 | 188 to 203, and rising by 1 |
+| 500; 8,000 to 16,000 | No cycle | 104 to 105 | 77 to 82 |
+| The same | Both | 105 to 105 | 78 to 79 |
+
+**The main process grew by 1.4 kB for each arrival.** tracemalloc found 12,430 connections beside 2,400 links. A connection and its throttle referred to each other, so one that had lived long enough to be old
+waited for the collection every five minutes. Closing now breaks the cycle. Phones that a shaper binds have no throttle, which is why the runs above did not show it.
+
+**The front's buffers** are mostly never touched, so they cost little at first. Presumably, as links come and go, other data lands in them, and ever more of the heap is resident: up to 1.3 GB for 2,400 links.
+A phone's link now has one record each way, 33 kB. That cost 13 MB more at the start, but bounds those buffers at 80 MB. Their effect on speed was not measured.
+
+The run with both changes was cut short at 16,000 arrivals, so 60,000 have not been shown to level off.

@@ -27,6 +27,7 @@ CLOSE_REASON_BYTES = 120
 CLOSE_WITHIN_S = 0.5
 HEAD_START_S = 0.25  # as RFC 8305 advises
 PAUSED_BUFFER_BYTES = 1 << 16
+TLS_BUFFER_BYTES = (16 << 10) + 64  # one record, for a phone. The usual 16 end up resident (journal/soak.md).
 MOST_PINGS = 16  # unanswered on one link
 MAPPED_IPV4 = "::ffff:"  # as a listener on `::` sees such an address
 BINARY = WSMsgType.BINARY
@@ -290,6 +291,8 @@ async def listen(
         use_aiofastnet=True,  # which accepts through the socket's own method
         ssl=tls,
         ssl_handshake_timeout=HELLO_WITHIN_S if tls else None,
+        ssl_incoming_bio_size=TLS_BUFFER_BYTES if tls and by_radio else None,
+        ssl_outgoing_bio_size=TLS_BUFFER_BYTES if tls and by_radio else None,
         backlog=4096,
         enable_auto_pong=False,
         max_frame_size=most_bytes,
