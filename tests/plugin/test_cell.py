@@ -123,7 +123,7 @@ def test_an_engine_whose_replies_depend_on_the_batch_never_serves(tmp_path):
     for _ in range(2):
         assert "fails its trial for exact replies" in refusal(fleet, "a")
     assert not (tmp_path / "a").exists()
-    assert not (tmp_path / "records.sqlite").exists()
+    assert not (tmp_path / "records.sqlite").read_bytes()  # it has only looked there for later settings
 
 
 def test_a_restart_skips_the_trial_and_an_engine_that_has_begun_to_waver_does_not(tmp_path):
