@@ -45,7 +45,8 @@ The first design kept a list of accepted identities in the store and in every fo
 A phone names its tokenizer, and is given only an engine that has it. While the old engine is backed, old phones get that. Afterwards they are denied as 0.4.0 denied them, so its phones report it rightly.
 A request that a model with another tokenizer has answered gets `bad_request`, since its ids would read as other words.
 A server answers `Find` with the files of the model that it has loaded. During a pilot it names servers to ask instead, which spares every server from loading two tokenizers.
-A rider's old cell names three verifiers of the session's engine, since the new cell's pool may have none. A failover of the new cell forgets those names, and then looks only in its pool and at the pilot's servers.
+A rider's old cell names three verifiers of the session's engine, since the new cell's pool may have none. A failover there forgot those names and stranded the reply, so a host that is no longer polled now reminds the cell's candidates of itself.
+Asking every server would be simpler, but after a power cut with a changed model each of 270 cells would dial 270 servers.
 
 A station with no verifier has the model's tokenizer and no engine, so every session is foreign to it.
 
@@ -55,3 +56,20 @@ A station with no verifier has the model's tokenizer and no engine, so every ses
 They leave out expiry, doubt, riders' moves and the lapse of a mark.
 
 The checker holds each session to the one model that gave its first token. A fifth of `chaos`'s seeds change the model: in order with every wait judged, or to and fro in a storm.
+Of seeds 0 to 299, the 56 that draw such a fleet all passed at 5fe73d44. Six mutants of the real code, of rules 2 and 4 to 6 and of the named verifiers, each fail a test.
+
+## Measured
+
+| | Result |
+| --- | --- |
+| `benchmarks/jobs.py` with `switch-model`, cut down to 6 servers, one dead, and 50 phones, with etcd and TLS, once on a busy machine | 104 s; 683 replies, no refusal, the longest wait 0.71 s, and every promise held |
+| The choice of engine, in a simulated fleet with one model | 0.2% of the simulation's CPU, by cProfile |
+| Six simulated servers at about 75% of their seats, changed one by one | The longest wait was 2.04 s, and 2.08 s with caches, while foreign sessions had a path of their own. With the pool's one placement it was 1.97 and 1.64 s. |
+| The same, if a server's admission does not count its guests | 2.005 s, so it counts them |
+
+That last fleet refuses new riders while the last two verifiers wait, since four then carry the load of six. It refused 846 asks in 57 s, and 1,412 in 75 s with caches.
+The stand-in drafters know only the first model, so no figure here shows goodput after a change.
+
+Wrong guess: a planned move waited for its successor to have the text, which one with another engine never does. Drains took 15 s longer and cells stayed away from home. Such text now stays where it is.
+
+The change did not shrink the source as hoped: its first commit added 832 lines outside the lab and removed 719.

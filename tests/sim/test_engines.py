@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import MODEL_SEED, Probe, events, fleet, flowing, tokens_s
+from simulated import MODEL_SEED, Probe, events, fleet, flowing, longest_gap_s, tokens_s
 
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.scenario.spec import Fault
@@ -184,20 +184,37 @@ def test_a_request_that_had_no_token_takes_the_new_engine():
     assert finish(sim, REQUEST) == target_reply(NEW, REQUEST)
 
 
-@KINDS
-@pytest.mark.parametrize("lend", [True, False])
-def test_a_rider_takes_a_pilots_reply_to_a_station_far_from_its_verifiers(verifier, lend, monkeypatch):
+def moved_far(verifier, lend, monkeypatch):
+    """With a pilot's reply, which the fleet file no longer says where to check. Gives its tokens and the new link."""
     monkeypatch.setattr("draftcell.engine.lending.helpers.POOL", 5)
     sim = started(verifier, ({"cell": 0, "count": 1}, {"cell": 5, "count": 1}), servers=14, lend=lend)
     pilot_at(sim, "s0")
     sim.settle()
     probe = begun(sim)
-    switching.apply(sim, sim.fleet.model)  # so the fleet file no longer says where they are
+    switching.apply(sim, sim.fleet.model)
     probe.link.close()
     shown, probe = probe.tokens(), Probe(sim, cell=5)
     probe.resume(REQUEST, len(shown), from_cell=0)
+    return sim, shown, probe
+
+
+@KINDS
+@pytest.mark.parametrize("lend", [True, False])
+def test_a_rider_takes_a_pilots_reply_to_a_station_far_from_its_verifiers(verifier, lend, monkeypatch):
+    _, shown, probe = moved_far(verifier, lend, monkeypatch)
     probe.finish(120)
     assert shown + probe.tokens() == target_reply(NEW, REQUEST) and not probe.all(wire.Refuse)
+
+
+def test_such_a_reply_goes_on_through_a_failover_there(monkeypatch):
+    sim, shown, probe = moved_far(BARE, True, monkeypatch)
+    sim.run_for(2)
+    sim.faults.kill(sim.primary(5))
+    sim.run_for(2)
+    shown, probe = shown + probe.tokens(), Probe(sim, cell=5)
+    probe.resume(REQUEST, len(shown))
+    sim.run_for(3)
+    assert len(probe.tokens()) > 5 and not probe.all(wire.Refuse)
 
 
 def test_a_phone_is_given_only_an_engine_with_its_tokenizer(monkeypatch):
@@ -242,3 +259,18 @@ def test_a_station_with_no_verifier_is_served_through_its_own_loss_or_a_helpers(
     sim.run_for(15)
     sim.conclude()
     assert not sim.machines["s0"].node.lender.sequences and not sim.machines["s2"].node.lender.sequences
+
+
+def test_a_cell_returns_to_a_home_that_has_no_verifier():
+    sim = started(CACHED, cells=(6,), servers=4, stations=[{"server": 0, "verifier": {"absent": True}}])
+    switching.restart(sim, [sim.machines["s0"]])
+    assert sim.settle() < 5
+    sim.conclude()
+
+
+@pytest.mark.parametrize(("before", "after"), [(BARE, 0.2), (CACHED, 0.0)], ids=["to a cache", "from a cache"])
+def test_the_new_model_may_have_a_cache_or_none(before, after):
+    sim = started(before, servers=4)
+    switching.switch(sim, replace(new(sim), prefill_token_ms=after))
+    assert models_given(sim) == {0: {NEW}, 1: {NEW}, 2: {NEW}}
+    assert longest_gap_s(sim, 5) < 2 and not events(sim, "error") and not events(sim, "refuse")

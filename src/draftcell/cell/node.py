@@ -15,6 +15,7 @@ from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Inbound, Peers, server_of
+from draftcell.cell.reminders import Reminders
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
 from draftcell.control.estimates.cost import VerifierCost
@@ -105,6 +106,7 @@ class Node:
         self.resources.fingerprints = self._peers.fingerprints
         self._piloted = False  # its model has been a pilot's
         self.resources.disk_only = name not in fleet.ring
+        self._reminders = Reminders(self.resources, self._send)
         self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.round_trips_s = self._peers.steady_trips_s
@@ -300,6 +302,7 @@ class Node:
         self.resources.verifier.read_ahead(self._running_elsewhere())
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
+        self._reminders.tick(now)
         if self._share is not None:
             self._share.review(now, self.resources.sessions(), self.lender.hosted)
         self.resources.loop.tick(now)

@@ -5,7 +5,7 @@ could survive the loss of a verifier, if it has one in reach. A verifier of an e
 until the replies that need it have ended, or have two others.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from typing import NamedTuple
@@ -53,7 +53,7 @@ class Engines:
         self.given: list[Engine] = []
         self.known = False  # the other verifiers have had the time to answer
         self.usual = True  # nothing shows that there is another engine than this server's
-        self.named: dict[int, list[str]] = {}  # by engine: servers that the cells which riders have left named for it
+        self._named = defaultdict[int, dict[str, None]](dict)  # by engine: servers that are said to have it
         self.lost_at = -inf
         self._placement = placement
         self._helpers = helpers
@@ -68,6 +68,10 @@ class Engines:
         """The helpers that could check its sessions now, best first."""
         able = (helper for helper in self._helpers.up() if helper.engine == engine)
         return sorted(able, key=lambda helper: (helper.stock.leaving, helper.turn_s))
+
+    def hear_of(self, engine: int, names: list[str]) -> None:
+        """They may be outside the cell's pool."""
+        self._named[engine] |= dict.fromkeys(names)
 
     def full(self, engine: Engine) -> bool:
         """It is another than this server's, and none of its verifiers has turns for one more session."""
@@ -89,7 +93,7 @@ class Engines:
         reach, helpers, needed = self._reach(), self._helpers, self._placement.needed_engines()
         own, foreign = reach.own.identity, needed - {reach.own.identity}
         self.usual = bool(own) and not (foreign or reach.mixed or reach.pilot or reach.own.pilot)
-        sought = [name for engine in {*foreign, *self._missed} for name in self.named.get(engine, ())]
+        sought = [name for engine in {*foreign, *self._missed} for name in self._named.get(engine, ())]
         if not self.usual or self._missed:
             sought += [*reach.nearby(), *(reach.pilots if reach.pilot or foreign or self._missed else ())]
         helpers.seek(sought, now)

@@ -386,6 +386,12 @@ class Fetched(Message):
     verifiers: list[str] = []  # a few servers that have the session's engine
 
 
+class Reminder(Message):
+    """The sender has been checking the cell's replies of that engine (`cell.reminders`)."""
+
+    engine: EngineId
+
+
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
 AboutHandover = Prepare | Prepared
@@ -399,6 +405,7 @@ PeerMessage = (
     | Witness
     | Fetch
     | Fetched
+    | Reminder
     | AboutLending
     | ErasureNews
 )

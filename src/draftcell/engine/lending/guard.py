@@ -53,7 +53,9 @@ class Guard:
         """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
         self._helpers.changed |= successor != self._successor
         self._successor, self._wanted_at = successor, now
-        return not (self._placement.texts and self._placement.prefill.needed) or self._ready(now)
+        placement, helper = self._placement, self._helpers.named(successor)  # with no engine, it takes no text
+        moving = placement.texts and placement.prefill.needed and (helper.engine or not helper.staying)
+        return not moving or self._ready(now)
 
     def full(self) -> bool:
         """No verifier of the pool has turns to spare."""

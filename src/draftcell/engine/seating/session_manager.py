@@ -275,7 +275,7 @@ class SessionManager:
             self._scheduler.outbox.add_piece(piece)
             self.adopted(Adopted([piece], replaced), now)
         if theirs is not None and (session := table.get(resume.session)) is not None:
-            self._engines.named[theirs.engine] = answer.verifiers
+            self._engines.hear_of(theirs.engine, answer.verifiers)
             connection.account.moved_in(session, now)
         self._resume(connection, resume, now, gone_there=theirs is None)
 
