@@ -197,6 +197,9 @@ class Cell:
     # From the other servers.
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
+        if type(message) is peer.Write or type(message) is peer.Confirm:  # as most are
+            self.replica.receive(sender, message)
+            return
         service, now = self.service, self.context.clock.time()
         lag_s = message.lag_s if isinstance(message, peer.Handover) else 0.0
         if lag_s and not rule.better(lag_s, self.condition().lag_s):

@@ -16,17 +16,17 @@ _RESIDUE = 0x2144DF1C  # the CRC-32 of anything that ends with its own
 
 def seal(body: bytes, place: int, salt: int = 0) -> bytes:
     """The frame to write at that place in a file."""
-    checked = body + crc32(body, salt + place).to_bytes(_CRC_BYTES, "little")
-    return EDGE + checked.replace(ESCAPE, _ESCAPED_ESCAPE).replace(EDGE, _ESCAPED_EDGE) + EDGE
+    return seal_all([body], place, salt)
 
 
 def seal_all(bodies: Iterable[bytes], place: int = 0, salt: int = 0) -> bytes:
     """Their frames end to end, to write from that place on."""
-    sealed = []
+    insides = []
     for body in bodies:
-        sealed.append(frame := seal(body, place, salt))
-        place += len(frame)
-    return b"".join(sealed)
+        checked = body + crc32(body, salt + place).to_bytes(_CRC_BYTES, "little")
+        insides.append(inside := checked.replace(ESCAPE, _ESCAPED_ESCAPE).replace(EDGE, _ESCAPED_EDGE))
+        place += len(inside) + 2
+    return EDGE + (2 * EDGE).join(insides) + EDGE if insides else b""
 
 
 def unseal(frame: bytes, place: int, salt: int = 0) -> bytes | None:

@@ -1,6 +1,5 @@
 """A worker's share of the verifier, which its batch loop takes for a whole one."""
 
-from array import array
 from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
@@ -17,7 +16,7 @@ from draftcell.models.text import Text
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
-from draftcell.sessions.session import TOKEN_TYPE
+from draftcell.sessions.session import TOKEN_BYTES
 from draftcell.verifier.messages import Demand, Row, Slice, Terms
 
 REVIEW_EVERY_S = 0.05
@@ -125,7 +124,7 @@ class SharedVerifier:
         for job in jobs:
             request = None if sent.get(job.session) is job.request else job.request
             sent[job.session] = job.request if job.check else None  # a shared part outlasts the rider who brought it
-            reply = array(TOKEN_TYPE, job.tokens[: job.position]).tobytes()
+            reply = bytes(job.tokens)[: job.position * TOKEN_BYTES]
             parents = None if job.parents is CHAIN else list(job.parents)
             rows.append(Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check))
         self._waiting.append((self._clock.time(), done))

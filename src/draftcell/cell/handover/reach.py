@@ -105,7 +105,7 @@ class Reach:
         If most are, moving the cell is given a moment first.
         """
         phones = []
-        for seat in seats:
+        for seat in [seat for seat in seats if seat.connection is None or not seat.connection.relays]:
             own = self._links.get(seat.phone, ())
             if (seat.running or seat.interrupted) and not any(link.relays for link in own):
                 listen(self._links, [seat.phone], now - ABSENT_S)
