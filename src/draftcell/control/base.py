@@ -81,7 +81,7 @@ class Controller:
         self.remaining = np.zeros(MAX_SEATS, dtype=np.int64)
         self.served_at = np.zeros(MAX_SEATS)
         self._turn_columns = tuple(map(one_by_one, (self.held, self.remaining, self.served_at, self.waiting)))
-        self._held = one_by_one(self.held)
+        self._held, self._ranked = one_by_one(self.held), one_by_one(self.trust.ranked)
         self.share = np.full(MAX_SEATS, FLOOR)
         self.least_share = np.full(MAX_SEATS, FLOOR)  # what each phone needs in order to be heard
         self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has left a batch
@@ -140,7 +140,7 @@ class Controller:
         """A draft message of `size` bytes arrived, and `held` usable tokens are now in hand (0 if it was stale)."""
         self._held[seat] = held
         if draft.shape:
-            self.trust.ranked[seat] = True
+            self._ranked[seat] = True
         self.estimates.heard(seat, now, draft, size)
         self.uploads.heard(seat, now, len(draft.tokens), draft.stamp)
 
@@ -193,8 +193,9 @@ class Controller:
             return []
         numbers, most = seats.tolist(), max(room.drafted_tokens, 0)
         merged = self.guesses.merge(numbers, self.trust.trusts, self._least_worth()) if most else None
-        for seat, ranked in zip(numbers, self.trust.ranked[seats].tolist(), strict=True):
-            self.estimates.tree_steps[seat] = self.drafts[seat].steps if ranked or merged else 0
+        steps, drafts, ranked = self.estimates.tree_steps, self.drafts, self._ranked
+        for seat in numbers:
+            steps[seat] = drafts[seat].steps if ranked[seat] or merged else 0
         counts = self._share_out(*merged, most) if merged else self._count_tokens(seats, lengths, most)
         return list(zip(numbers, counts.tolist(), strict=True))
 
@@ -314,7 +315,7 @@ class Controller:
         """Of these seats' tokens, end to end, and how many each has. Chains end at `lengths`."""
         drafts, agreements = self.drafts, self.estimates.crowd.agreement[seats].tolist()
         worths = [
-            drafts[seat].worths or [agreement**depth for depth in range(1, length + 1)]
+            drafts[seat].worths or ([agreement**depth for depth in range(1, length + 1)] if length else ())
             for seat, length, agreement in zip(seats.tolist(), lengths.tolist(), agreements, strict=True)
         ]
         sizes = list(map(len, worths))

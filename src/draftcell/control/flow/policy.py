@@ -12,7 +12,7 @@ import numpy as np
 
 from draftcell.control.base import OWN_VERIFIER, PLAN_EVERY_S, Controller, Outcome, Room
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S
-from draftcell.control.estimates.crowd import FLOOR, Flags, Floats, Ints, fill_uplink
+from draftcell.control.estimates.crowd import FLOOR, Flags, Floats, Ints, fill_uplink, one_by_one
 from draftcell.control.flow.auction import SURE, Auction
 from draftcell.control.flow.bidder import STOPPED_S, Bidder
 from draftcell.control.flow.grants import Grants
@@ -42,6 +42,7 @@ class Flow(Controller):
         self.bidders: dict[int, Bidder] = {}
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
+        self._timed, self._waiting = one_by_one(self.estimates.timed), one_by_one(self.waiting)
         self._steady = False
         self._news = False  # a phone has come, or sent its first draft
         self._planned_beat_s = 0.0
@@ -62,11 +63,11 @@ class Flow(Controller):
         self._auction.withdraw([seat])
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
-        self._news = self._news or not self.estimates.timed[seat]
+        self._news = self._news or not self._timed[seat]
         super().drafted(seat, now, held, draft, size)
-        self.bidders[seat].overdue_s = 0.0
-        if self.waiting[seat]:
-            self.bidders[seat].bid(now, held)
+        (bidder := self.bidders[seat]).overdue_s = 0.0
+        if self._waiting[seat]:
+            bidder.bid(now, held)
         if self._grants.on:
             upload = self.uploads.pending.get(seat)
             self._grants.forecast.heard(seat, draft, upload.tokens if upload else 0)
@@ -163,18 +164,18 @@ class Flow(Controller):
         return self._order(seat, now, 0, int(self.remaining[seat]))
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
-        seat = outcome.seat
-        self.bidders[seat].served(now, self._batch, outcome.checked, outcome.gained, outcome.guessed)
-        if self.bidders[seat].overdue_s > STOPPED_S and self.estimates.timed[seat]:
+        bidder = self.bidders[seat := outcome.seat]
+        bidder.served(now, self._batch, outcome.checked, outcome.gained, outcome.guessed)
+        if bidder.overdue_s > STOPPED_S and self._timed[seat]:
             self.estimates.forget_drafter(seat)  # or it would go on giving up turns to wait for its drafts
         order = self._order(seat, now, outcome.held, outcome.remaining)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
-            self._grants.matched(seat, self.bidders[seat].plan.profit)
+            self._grants.matched(seat, bidder.plan.profit)
         return order
 
     def _order(self, seat: int, now: float, held: int, remaining: int) -> Order:
         bidder, uploads = self.bidders[seat], self.uploads
-        if seat in uploads.pending and self.estimates.timed[seat]:
+        if seat in uploads.pending and self._timed[seat]:
             uploads.settle(seat, now, bidder.unsent(now))
         slow = bidder.plan.slow
         may_draft = not self.hushed and (uploads.may_order(seat, now) if slow else seat not in uploads.pending)
