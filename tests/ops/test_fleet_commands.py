@@ -128,13 +128,25 @@ def test_a_cell_goes_on_without_a_server_that_is_gone(tmp_path):
         assert fleet.http("a", "/cells/0/sessions") == saved
 
 
-def test_a_dead_standby_that_has_left_the_fleet_file_is_given_up_by_a_cell_that_serves(tmp_path):
+def test_a_standby_that_dies_in_a_break_is_replaced_with_no_command(tmp_path):
     with real_fleet(tmp_path, "abcd") as fleet:
         assert ask(fleet)
         with closing(sqlite3.connect(tmp_path / "records.sqlite", isolation_level=None)) as db:
             db.execute("BEGIN EXCLUSIVE")
             os.utime(tmp_path / "records.sqlite-rows")  # a change that no server made, and so a break
             fleet.kill("b")
+        until(lambda: sorted(fleet.cell("a")["standbys"]) == ["c", "d"])
+
+
+def test_a_dead_server_that_has_left_the_fleet_file_is_given_up_by_a_cell_that_serves(tmp_path):
+    with real_fleet(tmp_path, "abcd") as fleet:
+        assert ask(fleet)
+        for name in "abcd":
+            fleet.kill(name)
+        for name in "acd":
+            fleet.start(name)
+        fleet.opened()
+        until(lambda: any(fleet.cell(name).get("missing") == ["b"] for name in "acd"))
         fleet.write(replace(fleet.settings, servers=tuple(s for s in fleet.settings.servers if s.name != "b")))
         assert fleet.run("reload").returncode == 0
         until(lambda: any(fleet.cell(name).get("awaited") == ["b"] for name in "acd"))
