@@ -41,6 +41,8 @@ class Reader(Protocol):
 
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None: ...
 
+    def at_hand(self, request: Request) -> bool: ...
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]: ...
 
 
@@ -97,6 +99,7 @@ class SharedVerifier:
         self.cache_tokens, self.context_tokens = facts.cache_tokens, facts.context_tokens
         self.obeys, self.fingerprint, self.tokenizer = facts.obeys, facts.fingerprint, facts.tokenizer
         self.text, self.objection, self.vet, self.parts = reader.text, reader.objection, reader.vet, reader.parts
+        self.at_hand = reader.at_hand
         self.cost = SliceCost(terms)
         self.prefill = Prefill(self, self.cost)
         self.prefill.cache.limit = min(terms.room, facts.cache_tokens)
@@ -112,9 +115,6 @@ class SharedVerifier:
     @property
     def patience_s(self) -> float:
         return self.cost.terms.patience_s
-
-    def at_hand(self, request: Request) -> bool:
-        return True
 
     def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
         pass
@@ -141,7 +141,7 @@ class SharedVerifier:
         start, self._ended_at = max(submitted_at, self._ended_at), verified.end
         done(replace(verified, start=start))
 
-    def review(self, now: float, sessions: int, guests: int) -> None:
+    def review(self, now: float, sessions: int, guests: int, price: Callable[[], float | None] = lambda: None) -> None:
         """Call at each tick."""
         if self.asked_at is not None or now < self._review_at:
             return
@@ -157,7 +157,8 @@ class SharedVerifier:
         prefill = min(sum(self.prefill.queue.tokens(rank, chunk) for rank in PRESSING) / chunk, 1.0)
         bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
         wanted = budget.wanted_limits(now)
-        self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears))
+        load = max(sessions, 0), guests, room, wanted
+        self._port.demand(Demand(*load, probe, budget.refusals, prefill, bears, price()))
 
     def adopt(self, terms: Terms) -> None:
         """The room for sessions that it has admitted is never given up."""

@@ -114,6 +114,9 @@ class Calls:
     def objection(self, request: Request) -> str:
         return self._station.verifier.objection(request)
 
+    def at_hand(self, request: Request) -> bool:
+        return self._station.verifier.at_hand(request)
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return self._station.verifier.parts(session, request)
 

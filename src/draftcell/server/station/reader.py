@@ -49,5 +49,8 @@ class StationReader:
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
         self._channel.ask("vet", request).add_done_callback(lambda answer: done(*answer.result()))
 
+    def at_hand(self, request: Request) -> bool:
+        return cast("bool", self._waiting.ask("at_hand", request))
+
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return self._parts((session, request))
