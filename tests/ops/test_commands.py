@@ -64,7 +64,7 @@ def test_a_secret_is_private_and_never_overwritten(draftcell, tmp_path):
         ("token phone x --fleet open.toml", "secret_file: missing"),
         ("token phone --fleet flag.toml", "at least one name"),
         ("token phone x --fleet flag.toml --days nan", "--days: must be"),
-        ("token peer x --fleet flag.toml", '"phone", "admin", "metrics"'),
+        ("token peer x --fleet flag.toml", '"phone", "staff", "admin", "metrics", "notices"'),
         ("token phone x", "--fleet"),
         ("status", "draftcell-data/fleet.toml: cannot read the file"),
         ("drain z --fleet open.toml", "no server is named z; the names are a, b"),
