@@ -27,4 +27,4 @@ shares it again; tools cannot be named unless the prefix holds their rendered te
 
 ## What is left
 
-The callers of one gateway share its phones, and so their caches.
+The callers of one gateway share their caches if they have the same key and `cache_salt`. [Notices](../notices.md) shares tools and system messages again.
