@@ -21,6 +21,8 @@ from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.phone import Request
 
+EMPTY_REVIEW_S = 1.0  # between the reviews of a cell with no sessions
+
 
 class Guard:
     """Owns the latest plan, what admission has since spent of it, and the wish for a planned move."""
@@ -67,7 +69,8 @@ class Guard:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
-        due = now >= self._reviewed_at + REFRESH_EVERY_S
+        settled = self._latest is not None and not (placement.texts or helpers.changed or self._latest[0].seats.size)
+        due = now >= self._reviewed_at + (EMPTY_REVIEW_S if settled else REFRESH_EVERY_S)
         if due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)

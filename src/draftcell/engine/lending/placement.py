@@ -72,7 +72,7 @@ class Placement:
 
     @property
     def away(self) -> int:
-        return int(np.count_nonzero(self.host != HOME))
+        return int(np.count_nonzero(self.host))  # HOME is 0
 
     @property
     def at_home(self) -> int:
