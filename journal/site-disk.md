@@ -22,7 +22,7 @@ The other ways were weighed by reasoning, unless a figure is given.
 | Question | Chosen | The other way, and why not |
 | --- | --- | --- |
 | What binds a cell to its site? | The record | The fleet file. Servers reload one by one, so one could commit without the site while the site began a term. |
-| When may a record drop its site? | Once one of the two says that its own file has | At the primary's reload. A site with the old file and an old disk then served beside it, which a planted mutant shows. |
+| When may a record drop its site? | Once both say that their own files have, or have left the fleet | At the primary's reload. A site with the old file and an old disk then served beside it, which a planted mutant shows. |
 | Is the disk one of the `standbys`? | No, it is one more | A cell would have a single heir, and could not lose that with its primary. |
 | What does a cut cost? | Nothing but a short hold, by rule 1 | A term of rule 3 at every cut would need no rule 1, but phones of 0.4.0 would wait for as long as the cut lasted. |
 | When do the two commit alone? | Once another standby owes a write for 0.1 s | Always. That is quicker for far stations, but a site that burnt down would then take acknowledged tokens with it. |
@@ -38,6 +38,8 @@ The other ways were weighed by reasoning, unless a figure is given.
 - **That a restart does not wait for the store.** It waited out one call. A home that was killed while cut off resumed after 6.2 s with SQLite and 7.3 s with etcd, at a load of about 55. A site's machine now waits 0.3 s.
 - **That both machines belong among the record's holders.** Neither could then be drained, and a drained one kept expired text. That was 12 of the first 300 storms.
 - **That somebody always runs an election.** Only those that the record names do, and a record that listed just the disk named nobody who could claim. One storm found it.
+- **That one machine's word was enough to drop a site.** The settings are in the data folder, so a restored home and a disk that had missed the edit served beside the others. A tester found it on real processes.
+  A disk that was taken out of the fleet cannot be asked, so the manual says to empty it.
 - **That a witness's record is its folder's.** It may be the store's, so two emptied machines and a restored store began a term beside the operator's. One of the two must now have a whole copy.
 - **That a follower which has caught up is in step.** It is not while a doubt's news awaits the store, which for a site's term may be long. Such a primary now begins another term. One storm in 570 found it.
 

@@ -366,6 +366,21 @@ def the_site_has_not_heard_of_a_reload_that_takes_its_disk_away():
     assert leaders(sim) == [HOME]
 
 
+def the_home_is_restored_after_a_reload_that_its_disk_missed():
+    history = Sited()
+    sim, before, old = history.sim, history.sim.fleet, history.backups()[HOME]
+    history.stop(DISK)
+    sim.reload(replace(before, cells=(replace(before.cells[0], site_disk=None),)))
+    sim.run_for(4)
+    history.stop(HOME)
+    sim.run_for(3)
+    history.site_alone()
+    sim.machines[HOME].folder.contents, sim.fleet = old, before  # the folder has the settings too
+    history.start(*SITE)
+    history.one_leader(5)
+    assert leaders(sim) == [HOME]
+
+
 def a_standby_wakes_with_a_claim_that_the_store_has_lost(stations=()):
     """Its primary has listed others meanwhile, and the servers that it would merge have dropped out."""
     history = Sited(stations, servers=6)
@@ -416,8 +431,9 @@ MUTANTS = {
     ),
     "site-dropped-unasked": (
         the_site_has_not_heard_of_a_reload_that_takes_its_disk_away,
-        (Site.to_name, "if dropped or", "if True or"),
+        (Site.to_name, "if both and (dropped or not self.needed)", "if True"),
     ),
+    "site-dropped-by-one": (the_home_is_restored_after_a_reload_that_its_disk_missed, (Site.to_name, "both and ", "")),
     "unbarred": (
         a_standby_wakes_with_a_claim_that_the_store_has_lost,
         (Inheritance.merged, " and not theirs.barred", ""),

@@ -57,12 +57,14 @@ class Site:
     def to_name(self, standbys: tuple[Member, ...]) -> tuple[str, ...]:
         """The site for the next record, which follows the fleet file by way of none.
 
-        The two begin a term only while both of their files name the site, so one of those must have dropped it first.
+        The two begin a term only while both of their files name the site, but a restored folder brings an old file
+        back. So each of them must have dropped it first, unless the operator has taken that server out of the fleet.
         """
         context, binding = self._context, self._primary.membership.binding
         if (site := binding[0].site) and site != context.site:
             dropped = any(each.condition and each.condition.site != site for each in self._trusted())
-            return () if dropped or not self.needed else site
+            both = all(self._has_dropped(name, site) for name in site)
+            return () if both and (dropped or not self.needed) else site
         listed = {context.me.name, *(member.name for member in standbys)}
         free = all(record.site in ((), context.site) for record in binding)
         return site or (context.site if free and listed.issuperset(context.site) else ())
@@ -82,6 +84,11 @@ class Site:
         if disk.stage == Stage.FILLED:  # it comes into step only once the store has the doubt's news
             return bool(primary.membership.trouble) and not primary.doubt.recorded
         return disk.confirming and not listed and disk.in_step_at < now - ABSENT_S < disk.fresh_at
+
+    def _has_dropped(self, name: str, site: tuple[str, ...]) -> bool:
+        follower = self._primary.in_sync.followers.get(name)
+        said = follower is not None and follower.condition is not None and follower.condition.site != site
+        return said or name == self._context.me.name or name not in self._context.servers()
 
     def _trusted(self) -> list[Follower]:
         primary = self._primary
