@@ -114,7 +114,7 @@ def test_weights_of_another_shape_are_not_made_up(sound_model, tmp_path, change)
         (b"hello", "not a history"),
         (POINTER, "not a history"),
         (EVENTS.encode("utf-16"), "not a history"),
-        (b'{"t":1,"event":"x","a":' + b"[" * 9999 + b"]" * 9999 + b"}\nx", "not a history"),
+        (b'{"t":1,"event":"x","a":' + b"[" * 999_999 + b"]" * 999_999 + b"}\nx", "not a history"),
         (EVENTS.encode() + b'{"t":3,"event":"ack"}', "line 3: .*`phone`"),
     ],
     ids=range(5),
