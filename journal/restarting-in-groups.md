@@ -12,6 +12,7 @@ The manual took servers one at a time, with three commands each: 810 for a metro
 - **One goes first.** Before it drains, each server also checks its settings, and that the installed program is its own release. A newer one would shut the others out of the store.
 - **Whole** means that every cell which the group may hold is served, with all the standbys that it can have, and that the record store answers. A cell gets 20 s to return home, after which it is left to do so by itself.
 - **Progress** is in the record store: each server's start id when the run began, and the group on its way. A server has restarted once its id differs, so no clock is needed. Each group begins with a swap, so a second run takes over, and the first stops.
+  The second first orders that group again, even if it was asked for other servers. At first it did not, and two commands within 0.1 s of each other took two servers of one cell, since a server checks itself before it begins to drain.
 
 ## Options
 

@@ -1,5 +1,6 @@
 """`restart`: its groups, and whole runs on real servers."""
 
+import asyncio
 import signal
 from itertools import combinations, pairwise
 
@@ -7,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 from real_fleet import OPEN, real_fleet, riders, until
 
+from draftcell.cli.restart import Roll, roll
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.net.groups import cells_of, groups
 from draftcell.protocol.admin import CellStatus, ServerStatus
-from draftcell.settings import CellSettings, Fleet, ServerSettings
+from draftcell.settings import CellSettings, Fleet, ServerSettings, load_fleet
 
 
 def ring(size, **changes):
@@ -91,6 +93,35 @@ def test_a_second_run_takes_over_from_the_first(tmp_path):
         assert fleet.run("restart").returncode == 0
         assert first.process.wait(60) == 1 and "has taken over" in fleet.log("first")
         assert starts(fleet, "abcd") == [2, 2, 2, 2] and stopped_apart(fleet, "abcd")
+
+
+def interrupt_as_it_orders(fleet, name, monkeypatch):
+    """The order is saved as on its way, and has yet to arrive."""
+
+    async def interrupted(*call):
+        raise InterruptedError
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(Roll, "_order", interrupted)
+        asyncio.run(roll(load_fleet(fleet.file), [name]))
+
+
+@pytest.mark.cluster
+def test_a_run_for_other_servers_first_finishes_the_last_runs_order(tmp_path, monkeypatch):
+    with real_fleet(tmp_path, "abcd") as fleet:
+        interrupt_as_it_orders(fleet, "b", monkeypatch)
+        assert fleet.run("restart", "c").returncode == 0
+        assert starts(fleet, "abcd") == [1, 2, 2, 1] and stopped_apart(fleet, "bc")
+
+
+@pytest.mark.cluster
+def test_a_server_that_the_last_run_took_may_be_restarted_again(tmp_path, monkeypatch):
+    with real_fleet(tmp_path, "abcd") as fleet:
+        interrupt_as_it_orders(fleet, "b", monkeypatch)
+        fleet.http("b", "/restart", "POST")
+        until(lambda: starts(fleet, "b") == [2])
+        done = fleet.run("restart", "b")
+        assert (done.returncode, done.stderr, starts(fleet, "b")) == (0, "", [3])
 
 
 @pytest.mark.cluster

@@ -118,6 +118,7 @@ class Roll:
             await self._until_whole({}, group)
             left = self._left()
             progress.going = {name: progress.starts[name] for name in group if name in left}
+            self._back = {name: start for name, start in self._back.items() if name not in progress.going}
             await self._save()
             self._say(f"{len(self._back)} restarted, {len(left)} left; now {some(group)}")
             orders = (self._order(name) for name in progress.going)
@@ -137,6 +138,7 @@ class Roll:
                 raise UserError(f"{error}. It is not dead, so mend that, or name it in --without")
         going = {name: start for name, start in last.going.items() if name in self._cells and name not in self._without}
         starts = {name: status.start for name, status in self._up.items() if name in (chosen or self._up)}
+        starts = going | starts  # their orders may yet arrive, whoever is chosen now
         if afresh or chosen or not last.starts or last.edition != self._fleet.edition:
             return Progress(by_whom(), self._fleet.edition, starts, going, last.run + 1)
         self._say(f"going on with the restart that was begun {last.begun}")
