@@ -41,6 +41,7 @@ All of these were settled by reasoning. The cases that decided them are tests in
 
 - A server checks that it could start before it obeys `restart`. The first version checked the settings that it was running, and not its edited file, so it drained and never came back.
 - At first only a file with an `edition` line made a command ask the store. But the old whole file on a server has none, and `erase` with it would have passed over newer servers. Commands that change anything now always ask.
+- A fleet was taken for new if no server answered and the store had no edition, so nothing was checked for `--deleting`. A first `apply` during a power cut then shortened `retention_s`, and six of six replies expired. Such an edit is now refused if the store has a lineage.
 
 ## Limits
 

@@ -107,6 +107,14 @@ def test_a_bad_edit_is_refused_and_changes_nothing(tmp_path):
         assert fleet.cell("a") == {}
 
 
+def test_a_first_edition_is_refused_while_nothing_shows_what_it_would_delete(tmp_path):
+    with real_fleet(tmp_path, "ab") as fleet:
+        fleet.kill("a"), fleet.kill("b")
+        refused = apply(fleet, file := desk(fleet), retention_s=15)
+        assert (refused.returncode, "nothing shows what this would delete" in refused.stderr) == (2, True)
+        assert apply(fleet, file, "--over", "unknown").returncode == 3
+
+
 def test_a_desk_with_another_secret_applies_nothing(tmp_path):
     with real_fleet(tmp_path, secure=True) as fleet:
         write_secret(tmp_path / "other")

@@ -20,10 +20,11 @@ from draftcell.net.admin_client import COMMAND_WITHIN_S, AbsentError, AdminClien
 from draftcell.net.overview import some
 from draftcell.protocol.admin import ServerStatus
 from draftcell.records.client import opened
-from draftcell.records.store import StoreError
+from draftcell.records.store import LINEAGE, StoreError
 from draftcell.settings import Fleet, ServerSettings, check_addresses
 
 ONLY_ABSENT = 3
+UNKNOWN = "unknown"  # stands for the settings of a fleet that has run, if nothing that answers has them
 
 Answers = Mapping[str, ServerStatus | AdminError]
 
@@ -68,6 +69,9 @@ async def apply_file(
             answers, known = await _survey(admin, file, servers, found)
             edition = _edit(file, known, answers, deleting, over)
             await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
+            if not known and UNKNOWN not in over and await store.read(LINEAGE):
+                why = "no server answers and the record store has no settings, so nothing shows what this would delete"
+                raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
             if check:
                 return 0
             if not (shelf.holds(found, edition) or await shelf.write(found, edition)):
