@@ -9,9 +9,13 @@ import sys
 import time
 from pathlib import Path
 
+from .changes import CHANGES
 from .ledger import Ledger
 from .rig import Rig
+from .sites import SITES
 from .storms import STORMS
+
+STORMS = STORMS | {each.__name__: each for each in (*SITES, *CHANGES)}
 
 
 async def check(rig, ledger):
@@ -27,6 +31,7 @@ async def check(rig, ledger):
         return False
     ledger.exposed.clear()
     await ledger.read_back(led)
+    await ledger.read_notices(led)
     return True
 
 
@@ -34,7 +39,9 @@ async def run(options):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     rng = random.Random(options.seed)
     layout = options.servers, options.homes, options.retention_s, options.program, options.workers
-    rig = Rig(options.folder.absolute(), options.port, *layout)
+    rig = Rig(options.folder.absolute(), options.port, *layout, options.site)
+    if options.site:
+        await rig.lay_backhaul()
     ledger = Ledger(rig, random.Random(options.seed), options.riders)
     riders = [asyncio.create_task(ledger.ride(name, n % 3 == 0)) for n, name in enumerate(ledger.riders)]
     riders += [asyncio.create_task(ledger.follow_apps(python)) for python in options.apps]
@@ -53,6 +60,7 @@ async def run(options):
     finally:
         rig.kill(*rig.processes)
         rig.gateway.kill()
+        rig.wires.close()
         for rider in riders:
             rider.result() if rider.done() else rider.cancel()
         await rig.http.close()
@@ -70,6 +78,7 @@ parser.add_argument("--homes", nargs="+", type=int, default=[0, 1])
 parser.add_argument("--apps", nargs="+", default=[], metavar="PYTHON", help="these riders never rest")
 parser.add_argument("--program", help="an earlier release's draftcell, to start with and upgrade from")
 parser.add_argument("--workers", nargs="+", type=int, help="each start takes one of these")
+parser.add_argument("--site", action="store_true", help="the last server is a disk on the site of s0")
 for flag, default in {"seed": 1, "seconds": 120, "servers": 3, "riders": 12, "retention-s": 900, "port": 24000}.items():
     parser.add_argument(f"--{flag}", type=int, default=default)
 sys.exit(asyncio.run(run(parser.parse_args())))

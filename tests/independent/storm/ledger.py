@@ -248,6 +248,7 @@ class Ledger:
                     continue
                 self.counts["read back"] += 1
                 prompt, seed, most, _, _, prefix = each.request
+                asked = "".join(prefix) + prompt, seed, min(most, len(stored.get(each.session.hex(), ())))
                 if (tokens := stored.get(each.session.hex())) is None:
                     if self.due(each) and each.admitted_by == cell:
                         self._lose(each, "is missing")
@@ -257,16 +258,31 @@ class Ledger:
                     self._lose(each, f"was {gone}, and is read back")
                 elif tokens[: len(shown)] != shown:
                     self._lose(each, f"was shown {len(shown)} tokens, and {len(tokens)} others are read back")
-                elif tokens != reply(1, "".join(prefix) + prompt, seed, min(most, len(tokens)), tokens):
+                elif not any(tokens == reply(model, *asked, tokens) for model in self.rig.model_seeds):
                     self._lose(each, "has tokens that follow no one text")
 
-    async def erase(self, owner, timeout_s=2):
+    async def publish(self, cell):
+        """One of three texts, so that an old version comes back. After a failure, either may stand."""
+        text, possible = f"Notice {self.rng.randrange(3)}.", self.rig.notices.setdefault(cell, {""})
+        possible.add(text)
+        if (code := (await self.rig.command("notice", str(cell), text))[0]) == 0:
+            self.rig.notices[cell] = {text}
+        self.counts[f"notice exits with {code}"] += 1
+
+    async def read_notices(self, led):
+        for cell, possible in self.rig.notices.items():
+            body = await self.rig.get(led[cell]["primary"], f"/cells/{cell}/notice")
+            if body and (text := msgspec.json.decode(body).get("text", "")) not in possible:
+                self.fault(f"cell {cell} has the notice {text!r}, and not one of {possible}")
+            self.counts["notices read"] += bool(body)
+
+    async def erase(self, owner, timeout_s=2, fleet="fleet.toml"):
         began = time.monotonic()
         self.erased.add(owner)
         own = [(each, each.gone) for each in self.replies if each.owner == owner and each.admitted_at < began]
         for each, _ in own:
             each.gone = "unsure"
-        task = asyncio.create_task(self.rig.command("erase", owner, f"--timeout-s={timeout_s}"))
+        task = asyncio.create_task(self.rig.command("erase", owner, f"--timeout-s={timeout_s}", fleet=fleet))
         while True:
             for each in self.replies:
                 each.gone = "unsure" if each.owner == owner else each.gone

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -15,6 +16,7 @@ import msgspec
 
 from ..credentials import DRAFTCELL
 from ..fleet import Process
+from ..proxy import Wires
 
 HOST = "127.24.0.1"  # so that no other program takes a dead server's port
 WAVERING = {"name": "plugin:wavering", "cache_tokens": 1_000_000}
@@ -22,10 +24,12 @@ CACHED = {"prefill_token_ms": 0.002, "cache_tokens": 1_000_000}  # a plug-in get
 
 
 class Rig:
-    def __init__(self, folder, port, servers, homes, retention_s, program, workers):
+    def __init__(self, folder, port, servers, homes, retention_s, program, workers, site=False):
         self.folder, self.up, self.paused, self.backups = folder, set(), set(), {}
         self.program, self.workers = program or DRAFTCELL, workers
         self.ports = {f"s{n}": port + 2 + 3 * n for n in range(servers)}
+        self.site = ("s0", self.names[-1]) if site else ()  # the home, and its disk
+        self.wires, self.notices, self.model_seeds = Wires(), {}, {1}
         self.store, peer = f"http://{HOST}:{port}", f"http://{HOST}:{port + 1}"
         flags = {"data-dir": "etcd", "initial-cluster": f"default={peer}"}
         flags |= dict.fromkeys(["listen-peer-urls", "initial-advertise-peer-urls"], peer)
@@ -47,6 +51,10 @@ class Rig:
                 for name, at in self.ports.items()
             ],
         }
+        self._store_port, self._spare_ports, self._site_store = port, itertools.count(last + 1), self.store
+        if site:
+            self.settings["servers"][-1]["disk_only"] = True
+            self.name_site(True)
         (package := folder / "site" / "wavering-1.dist-info").mkdir(parents=True)
         (package / "METADATA").write_text("Name: wavering\nVersion: 1\n")
         (package / "entry_points.txt").write_text("[draftcell.engines]\nwavering = independent.wavering:Wavering\n")
@@ -67,11 +75,35 @@ class Rig:
 
     def write(self):
         (self.folder / "fleet.toml").write_bytes(msgspec.toml.encode(self.settings))
+        if self.site:
+            own = {"records": {"etcd": [self._site_store]}}
+            (self.folder / "site.toml").write_bytes(msgspec.toml.encode(self.settings | own))
+
+    def name_site(self, named):
+        for cell in self.settings["cells"]:
+            cell.pop("site_disk", None)
+            cell |= {"site_disk": self.site[1]} if named and cell["home"] == self.site[0] else {}
+
+    async def lay_backhaul(self):
+        """Phones and commands do not use it, so they find any two primaries."""
+        for name, other in itertools.permutations(self.names, 2):
+            if (name in self.site) != (other in self.site):
+                await self.wires.lay("site", "rest", HOST, via := next(self._spare_ports), self.ports[other] + 1)
+                self.processes[name].command.append(f"--via={other}={HOST}:{via}")
+        await self.wires.lay("site", "rest", HOST, via := next(self._spare_ports), self._store_port)
+        self._site_store = f"http://{HOST}:{via}"
+        for name in self.site:
+            self.processes[name].command[3] = "site.toml"
+        self.write()
+
+    def cut(self):
+        self.wires.cut([("site", "rest"), ("rest", "site")])
 
     def start(self, *names):
         for name in set(names or self.processes) - self.up:
             if self.workers and name in self.ports:
-                self.processes[name].command[8:] = [f"--workers={random.choice(self.workers)}"]
+                command = self.processes[name].command
+                command[8:] = [*(w for w in command if "--via" in w), f"--workers={random.choice(self.workers)}"]
             self.processes[name].start()
             self.up.add(name)
 
@@ -116,11 +148,22 @@ class Rig:
                     found[os.path.relpath(path, self.folder)] = hits[:2]
         return found
 
-    async def command(self, *words):
+    async def command(self, *words, fleet="fleet.toml"):
         options = {"cwd": self.folder, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        child = await asyncio.create_subprocess_exec(self.program, *words, "--fleet", "fleet.toml", **options)
-        output = (await child.communicate())[0].decode()
+        child = await asyncio.create_subprocess_exec(self.program, *words, "--fleet", fleet, **options)
+        try:
+            output = (await child.communicate())[0].decode()
+        except asyncio.CancelledError:
+            child.kill()
+            raise
         return child.returncode, output
+
+    async def apply(self, *words):
+        """The command notes the edition in the file, which the next edit must keep."""
+        if edition := msgspec.toml.decode((self.folder / "fleet.toml").read_bytes()).get("edition"):
+            self.settings["edition"] = edition
+        self.write()
+        return await self.command(*words or ["apply"])
 
     async def get(self, name, path, within_s=2):
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
