@@ -33,7 +33,7 @@ Only the rows with figures were built. The others lost on paper.
 | Who measures the cost? | The owner. Workers get its fit, scaled by their share. | Each worker timing its own slices. The others' time would look like a fixed cost, which rewards long drafts, and a new worker's probes would delay the rest. |
 | Who counts the cache? | Each worker, within room that the owner moves between them. The owner holds a prefix once, and skips a second worker's prefill of it. | One account in the owner. Every plan would need a round trip. |
 
-Slices follow sessions, and not yet the cells' bids. That gives every cell the same round of turns, as one planner did, and makes the workers' admission tests add up to the verifier's.
+Slices start from sessions, and [then follow the cells' bids](#slices-that-follow-bids). That gives every cell the same round of turns, as one planner did, and makes the workers' admission tests add up to the verifier's.
 
 ## What each change gained
 
@@ -90,6 +90,39 @@ The host withheld much of the CPU in three of them. That part is for each run to
 
 With TLS the hub took 67 µs a token and 1.6 GB, and refused 7,578 requests, though the slowest 5% got 5.1 tokens/s. `hub-lost` kept every promise, and every rider resumed within 2.75 s.
 The second row suggests that eight workers that are short of CPU fail as two do, but its crowd was far from punctual too.
+
+## Slices that follow bids
+
+Each worker names its cells' price for a slot, and the owner moves slots from cheap workers to dear ones (`verifier/bids.py`, 5cc5380). A cell sells nothing while its riders get under 5 tokens/s, and bids count for less as the verifier fills, so admission is unchanged.
+These are simulated hubs of four cells and about 1,200 phones, on 48 slots in 10 ms, for one seed. Each entry is tokens/s, and then the slowest 5%.
+
+| | Poor and good drafters, in equal cells | The same, with 800, 200, 100 and 30 phones | Alike, with 800, 300, 60 and 10 |
+| --- | --- | --- | --- |
+| One process | 12,162; 4.2 | 9,789; 4.1 | 13,778; 4.9 |
+| All in one auction, scaled up from five sixths | 12,266; 4.2 | 10,505; 4.0 | |
+| Slices by sessions | 11,920; 4.0 | 9,908; 4.1 | 13,069; 4.9 |
+| With slots rounded, and not rounded down | 11,849; 4.0 | 10,073; 4.1 | 13,552; 4.9 |
+| Bids, with no guard | 12,766; 2.4 | 10,574; 3.5 | 13,584; 4.9 |
+| No sale while the cell's floor is under 5 | 11,934; 3.9 | 10,099; 4.1 | |
+| **No sale while its mean rate is under 5** | 12,372; 3.6 | 10,462; 3.6 | |
+
+So bids gain 4% where cells' phones differ, and the slowest pay a tenth for it. Where only the sizes differ, sessions were already the right measure. Unguarded bids beat one auction only by letting a poor cell lower its floor.
+
+I had expected more from a shorter queue of slices. But a quarter-size `hub` gave 19,428 tokens/s with rounds of three batches, 19,496 with two and 18,792 with one, and a lone cell with the same slots a phone gave as much as 19,600.
+So the rota costs 1%, and calling workers just in time was not built. The rest of the way to the ceiling is the controller's.
+
+## Heirs
+
+All of a hub's cells had the same two standbys. In [a metro of 40 stations](metro.md), each of those spent 55% to 77% of a core before any fault, and one then inherited two cells of 755 riders. Its riders waited up to 5.4 s.
+The cells now have the same candidates in different orders (`heirs.py`, afcac70). Each place goes to the neighbour that would then hold the fewest cells for its `max_batch`, so three cells have six standbys, unless one neighbour is a hub too.
+An election favours a cell's first heir. Measured room, which counts CPU, and a warm cache still come before that.
+
+Choosing standbys by their measured room lost on paper: all of a hub's workers would see the same figures, and choose the same server.
+
+## Storms
+
+Each simulated worker now has a process of its own, and they share their machine's cores. Three seeds of `chaos` in ten have a hub, whose workers also die and hang one by one (505ca84).
+The first few hundred seeds found no wrong or lost text. Two were late [on a verifier with batches of 600 ms](bugs/workers-on-a-very-slow-verifier.md). Two more were the simulator's fault: a full disk kept a dead worker's writes for ever, and so its successor never started.
 
 ## What is still short
 

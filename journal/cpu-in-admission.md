@@ -1,0 +1,52 @@
+# CPU in admission
+
+## The problem
+
+Admission closed only while a process's ticks ran 50 ms late, and opened again in every lull. So [one process seated 7,000 phones](bugs/one-process-admits-too-many.md) who then waited 6 s,
+and [a hub on two cores](bugs/hub-on-two-cores.md) was late and passed its cells back and forth. Each worker took the others' work for a fault of the machine.
+
+## The rules
+
+1. **Seats follow a rate** (`control/estimates/cpu.py`, 0abe14e). A process can give the turns a second that it gives now, and those that its spare time would add. A round for all seats may take half of what five late steps leave of the wait.
+   Spare time is what neither this thread nor the server's other processes use, and counts for nothing once ticks are 40 ms late. A full process is so judged by what it achieves, with no model.
+2. **A rush gets half of the room.** The limit is halfway from the seats of the last second to that number. So the measure keeps up, though a seat's cost shows only later.
+3. **A refusal is cheap.** A phone with no seat is refused before its request is composed, and is told to stay away for 1 to 8 s, by the time that is spare.
+4. **Hellos wait** behind seated riders, in spells that take about half of the time (`engine/seating/lobby.py`).
+5. **A server's own work is no lag.** A stall counts only by the part of the cores that the server's processes did not take (`server/crowding.py`). A disk or verifier is timed from the end of any long tick.
+6. **Sessions rest** (cb5d36d). Riders that are inherited cannot be refused. While ticks are over 60 ms late, the least time between a session's turns grows, up to 0.9 s. Guests get only due turns, and no spare text is prefilled.
+
+A resume is never refused for CPU.
+
+## What lost
+
+| Option | Why |
+| --- | --- |
+| A limit on the share of a core | A fast verifier keeps any process full while waits are short. |
+| A fit of the cost of a turn and of a seat | They rise together, so a fit cannot part them. The halving finds the same point. Not built. |
+| The kernel's count of time spent waiting for a core | It misses what a hypervisor withholds, and some kernels lack it. Not built. |
+| A floor of one batch of seats, as before | Two slow workers seated 104 riders each, and gave them a turn every 5 s. The floor is now 16. |
+| Only this thread's share as the measure of spare time | On one real core the front took the other quarter, and the process thought that it had a fifth to spare for ever. |
+
+## How the simulator led there
+
+The first test has 500 phones join in 2 s, on a process that is twenty times too slow. None of these steps was committed alone.
+
+| Step | What happened |
+| --- | --- |
+| Rules 1 and 2 | Only 32 were seated, and they still waited 4.3 s. Hellos and refusals took 58% to 69% of the process. Phones that heard nothing asked standbys to relay, which then took 55%. |
+| Hellos and asks queue, for 5 ms at a time | 3.2 s. Newcomers got an eighth of the time, so they went to the standbys as before. |
+| Spells of half of the time, hellos first | 3.1 s, and a failover. A phone's next message pushed its waiting ask through. |
+| Asks stay in the queue | In time, but only two asks were answered in 4 s, and waiting phones sent 350 calls a second. |
+| Rule 3 in place of a queue for asks | 2.01 s. An answer is the cheapest way to be rid of a phone. |
+| The lateness counts in the round | 0.61 s at most, with 72 seats. |
+
+I had expected the seats to be the whole problem. Most of it was the phones that had none.
+
+24 random overloads then kept every promise, with no move and a longest wait of 0.97 s. They had 100 to 1,200 phones, one to three workers on one or two cores, and calls of 5 to 40 µs.
+
+Rule 6 was tried on a hub of four cells that dies beside three ordinary servers, so that one inherits two cells. There the ticks alone take most of a process, and resumes were late with or without it.
+
+| A call takes | Without rests | With |
+| --- | --- | --- |
+| 6 µs | No late turn, 1.71 s at most; resumes 5.5 s | No late turn, 1.95 s; 5.5 s |
+| 10 µs | 71 late, up to 2.86 s; resumes 6.8 s | 4 late, up to 2.16 s; 7.2 s |
