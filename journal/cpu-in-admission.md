@@ -10,12 +10,12 @@ and [a hub on two cores](bugs/hub-on-two-cores.md) was late and passed its cells
 1. **Seats follow a rate** (`control/estimates/cpu.py`, 0abe14e). A process can give the turns a second that it gives now, and those that its spare time would add. A round for all seats may take half of what five late steps leave of the wait.
    Spare time is what neither this thread nor the server's other processes use, and counts for nothing once ticks are 40 ms late. A full process is so judged by what it achieves, with no model.
 2. **A rush gets half of the room.** The limit is halfway from the seats of the last second to that number. So the measure keeps up, though a seat's cost shows only later.
-3. **A refusal is cheap.** A phone with no seat is refused before its request is composed, and is told to stay away for 1 to 8 s, by the time that is spare.
+3. **A refusal is cheap.** A phone with no seat is refused before its request is vetted, and is told to stay away for 1 to 8 s, by the time that is spare.
 4. **Hellos wait** behind seated riders, in spells that take about half of the time (`engine/seating/lobby.py`).
 5. **A server's own work is no lag.** A stall counts only by the part of the cores that the server's processes did not take (`server/crowding.py`). A disk or verifier is timed from the end of any long tick.
 6. **Sessions rest** (cb5d36d). Riders that are inherited cannot be refused. While ticks are over 60 ms late, the least time between a session's turns grows, up to 0.9 s. Guests get only due turns, and no spare text is prefilled.
 
-A resume is never refused for CPU.
+A resume is never refused for CPU. At first rule 3 came before the request was even composed. The check of the promises then found that an app which restarts, and so can only ask again, waited up to 12 s for the rest of its reply.
 
 ## What lost
 

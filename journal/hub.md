@@ -122,7 +122,9 @@ Choosing standbys by their measured room lost on paper: all of a hub's workers w
 ## Storms
 
 Each simulated worker now has a process of its own, and they share their machine's cores. Three seeds of `chaos` in ten have a hub, whose workers also die and hang one by one (505ca84).
-The first few hundred seeds found no wrong or lost text. Two were late [on a verifier with batches of 600 ms](bugs/workers-on-a-very-slow-verifier.md). Two more were the simulator's fault: a full disk kept a dead worker's writes for ever, and so its successor never started.
+The first few hundred seeds found no wrong or lost text. Four were late. In two, a full disk kept a dead worker's writes for ever, so its successor never started, which was the simulator's fault.
+Seeds 319 and 338 waited 2.5 and 2.4 s on a verifier that had slowed to 600 ms a batch. They pass since the heirs changed, and were not traced. Looking for them showed that simulated workers began before their verifier was measured, which real ones never do.
+With that mended, workers on batches of 600 to 750 ms kept the 2 s in eight small hubs, but waited 1.4 to 2.0 s where one process waited 1.0 to 1.3. A slice that misses a batch waits for a whole one more.
 
 ## What is still short
 

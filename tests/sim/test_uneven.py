@@ -2,10 +2,20 @@
 
 from statistics import mean
 
+from msgspec.structs import replace
 from sim import test_prefill as cached
 from simulated import events, fleet, running, tokens_s
 
+from draftcell.client.phone import NoDrafter
+from draftcell.client.session import Listener
+from draftcell.engine.seating.capacity import Capacity
+from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.radio import Handset
+from draftcell.lab.sim.visitors import App
+from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.protocol.phone import Request
+from draftcell.settings import cell_urls
 
 VERIFIER = {"max_batch": 4, "fixed_ms": 30, "per_token_ms": 1, "prefill_token_ms": 0.2, "cache_tokens": 50_000}
 
@@ -37,6 +47,23 @@ def test_a_server_that_is_short_of_cpu_refuses_new_riders_and_keeps_the_2_s_for_
     sim = running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=30e-6), for_s=12)
     assert events(sim, "refuse") and sim.primary().status(0).phones > 32
     sim.conclude()
+
+
+def test_an_app_that_restarts_gets_the_rest_of_its_reply_from_a_process_with_no_cpu_for_newcomers(monkeypatch):
+    sim, request = running(), Request("Next train?", 1, max_tokens=4000)
+
+    def start_app():
+        handset = Handset(replace(draw_phones(sim.scenario)[0], phone=900), sim.stations[0])
+        app = App(sim.world, handset, NoDrafter(), cell_urls(sim.fleet, 0), 0, "900")
+        reply = app.ask(request, Listener())
+        sim.run_for(1)
+        app.close()
+        return len(reply.tokens)
+
+    shown = start_app()
+    sim.run_for(SEAT_KEPT_S + 1)
+    monkeypatch.setattr(Capacity, "by_cpu", lambda _: 0)
+    assert start_app() > shown > 0
 
 
 def test_a_process_that_is_far_too_slow_keeps_the_2_s():

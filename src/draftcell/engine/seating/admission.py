@@ -79,7 +79,7 @@ class Admission:
         return full(phone, now, staff=staff)
 
     def at_the_door(self, phone: str, seats: int, now: float) -> Refusal | None:
-        """For a phone without a seat, before any CPU goes on its request. The less is spare, the later it returns."""
+        """For a new request with no seat, before it is vetted. The less CPU is spare, the later its phone returns."""
         cpu = self._capacity.cpu
         cpu.chores += ARRIVAL
         if seats < self._capacity.by_cpu() or phone in self._staff:

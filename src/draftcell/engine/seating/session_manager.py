@@ -354,14 +354,15 @@ class SessionManager:
             self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
-        seated = connection.phone in self._seats.by_phone
-        if not seated and (refusal := self._admission.at_the_door(connection.phone, len(self._seats), now)):
-            self._refuse(connection, ask.ticket, refusal, now)
-            return
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
             self._send(connection, Error(ask.ticket, error.code, str(error)))
+            return
+        phone = connection.phone
+        known = phone in self._seats.by_phone or self._table.get(self._composer.session_id(phone, request))
+        if not known and (refusal := self._admission.at_the_door(phone, len(self._seats), now)):
+            self._refuse(connection, ask.ticket, refusal, now)
             return
         self._vetting.start(connection, ask, request, self._engines.choose(connection.tokenizer))
         self._seat_vetted(now)
