@@ -47,6 +47,11 @@ LAYOUTS = {
     "provider": Layout(servers=3, phones=(100,), etcd=False, secure=True, provider=True),
     "gateway": Layout(servers=4, phones=(100, 20), etcd=True, callers=12),
     "wavering-few": Layout(servers=4, phones=(20, 10), wavers=True, **POOL),
+    "site": Layout(servers=5, phones=(150,), site=True, **POOL),
+    "site-wavering": Layout(servers=4, phones=(30,), site=True, wavers=True, **POOL),
+    "models": Layout(servers=5, phones=(100, 30, 20), two_models=True, **POOL),
+    "models-unlent": Layout(servers=4, phones=(100, 30), etcd=True, two_models=True),
+    "one-core": Layout(servers=3, phones=(330, 330, 330), etcd=True, hub=True, one_core=True, may_refuse=True),
     "pool": Layout(servers=10, phones=(220, 60, *[12] * 8), long_texts=True, **POOL),
 }
 app = cyclopts.App(name="python -m tests.independent")

@@ -25,7 +25,7 @@ from .record import (
     vouch_of,
 )
 from .shares import Shares
-from .target import END, follow, reply
+from .target import EITHER, END, follow, reply
 from .waits import PROGRESS_S, RESUME_S, Allowance, Wait, judge_waits, outage, primary_fault
 
 # New sessions may be refused, but no cell in these runs is full, so one that is kept out this long is stuck.
@@ -55,6 +55,8 @@ class Session:
     admitted_at: float = -inf
     kept_at: float = 0
     kind: str | None = None  # if its phone never drafts a right token
+    asked: tuple = (0, 0)  # when, and in which cell
+    model: int = 0
 
 
 class Request(NamedTuple):
@@ -105,6 +107,7 @@ class RecordCheck:
         self._cut, self._cut_from, self._in_use, self._disks_stalled = {}, {}, {}, False
         self._lags, self._gains, self._must_wait_since = [], defaultdict(list), {}
         self._doubt_since, self._unvouched_at = {}, {}
+        self._models, self._models_since = {}, 0
         for event in events:
             self._t = event["t"]
             if handler := getattr(self, f"_on_{event['event']}", None):
@@ -137,6 +140,17 @@ class RecordCheck:
 
     def _on_prefixes(self, event):
         self._prefixes.append(event["texts"])
+
+    def _on_models(self, event):
+        """`due` has the model that each cell gives new requests."""
+        self._models, self._models_since = dict(enumerate(event["due"])), self._t
+
+    def _check_model(self, who, link, session):
+        self.counts[f"replies_of_model_{session.model}"] += 1
+        if session.asked[0] > self._models_since and session.asked[1] == link.cell:
+            self.counts["models_due"] += 1
+            if session.model != self._models.get(link.cell, session.model):
+                self._broken("model", f"{who} was given model {session.model}")
 
     def _on_hosted(self, event):
         self.counts["most_hosted"] = max(self.counts["most_hosted"], event["sessions"])
@@ -274,6 +288,7 @@ class RecordCheck:
                 self._sessions[key] = Session(
                     phone, event["request"], reply(self._model_seed, *event["request"]), kind=event.get("kind")
                 )
+                self._sessions[key].asked = self._t, event["cell"]
             self._tickets[phone, event["ticket"]] = self._sessions[key]
         limit_s = self._admission_s if why in ("ask", "probe") else RESUME_S
         self._wants[phone] = Want(
@@ -407,7 +422,12 @@ class RecordCheck:
         self.counts["acks"] += 1
         end = position + len(tokens)
         answer = follow(self._model_seed, session.request, session.answer, session.held, position, tokens)
-        self.counts["wavers"] += answer is not session.answer
+        if session.request[0].endswith(EITHER):
+            session.model |= answer is not session.answer
+            if tokens and not session.held:
+                self._check_model(who, link, session)
+        else:
+            self.counts["wavers"] += answer is not session.answer
         session.answer = answer
         if tokens != answer[position:end] or end > len(answer):
             self._broken("exact", f"{who} got {tokens[:8]} at {position}, not {answer[position : position + 8]}")

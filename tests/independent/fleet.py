@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 import aiohttp
@@ -25,6 +26,7 @@ from .provider import Provider
 from .proxy import Wires
 
 START_S = 40
+STORE = "store"  # among the ends of the wires
 CANDIDATES = 8  # with two standbys
 CACHED_MODEL = {"fixed_ms": 16.0, "per_sequence_ms": 0.05, "per_token_ms": 0.1, "prefill_token_ms": 0.1, "jitter": 0.1}
 
@@ -42,7 +44,7 @@ class Process:
         self._child = None
 
     def start(self):
-        env = environment(self.command[0], self.folder)
+        env = environment(DRAFTCELL if DRAFTCELL in self.command else None, self.folder)
         with (self.folder / f"{self.name}.log").open("ab") as log:
             self._child = subprocess.Popen(self.command, cwd=self.folder, env=env, stdout=log, stderr=log)
 
@@ -104,7 +106,7 @@ class Fleet:
         self.servers, self.shapers, self.etcd = [], [], []
         self._free = (port for port in range(layout.first_port, layout.first_port + 300) if self._is_free(port))
         self._ports = [list(itertools.islice(self._free, 3)) for _ in range(layout.servers)]
-        self._etcd_urls = []
+        self._etcd_urls, self._backhaul_urls = [], []
         self._s = "s" if layout.secure else ""
         self.names, self._headers, self._authority = [], {}, trustme.CA()
         self.urls = [f"ws{self._s}://{self.host}:{ports[0]}" for ports in self._ports]
@@ -119,7 +121,11 @@ class Fleet:
             return EtcdRecords(self._http, self._etcd_urls[0])
         return SqliteRecords(self.folder / "records.sqlite")
 
-    async def start(self, rng, record):
+    @property
+    def site(self):
+        return [0, self.layout.servers - 1] if self.layout.site else []
+
+    async def start(self, rng, record, **more):
         settings = self._settings = {
             "retention_s": self.layout.retention_s,
             "lend": self.layout.lend,
@@ -158,18 +164,30 @@ class Fleet:
             settings["riders"] = self.provider.settings
         if self.layout.corpus:
             self.new_corpus(rng)
+        if self.site:
+            settings["servers"][-1]["disk_only"] = True
+            settings["cells"][0]["site_disk"] = f"s{self.site[1]}"
+            for url in self._etcd_urls:
+                await self.wires.lay(0, STORE, self.host, via := next(self._free), int(url.rpartition(":")[2]))
+                self._backhaul_urls.append(f"http://{self.host}:{via}")
+        settings |= more | {"model": settings["model"] | more.get("model", {})}
         record("prefixes", texts=self.new_prefixes(rng))
         await self.hand_out()
         self._ssl = credentials.trust(self.folder)
         connector = aiohttp.TCPConnector(ssl=self._ssl)
         self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=0.5))
         for n in range(self.layout.servers):
-            command = [self.program, "serve", "--fleet", "fleet.toml", "--name", f"s{n}", "--data", f"s{n}"]
+            file = "site.toml" if n in self.site else "fleet.toml"
+            command = [self.program, "serve", "--fleet", file, "--name", f"s{n}", "--data", f"s{n}"]
             for peer, ports in enumerate(self._ports):
                 if peer != n:
                     await self.wires.lay(n, peer, self.host, via := next(self._free), ports[1])
                     command += ["--via", f"s{peer}={self.host}:{via}"]
             self.servers.append(Process(f"s{n}", command, self.folder))
+        if self.layout.one_core:
+            first, *others = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(0, others)
+            self.servers[0].command[:0] = "taskset", "-c", str(first)
         for process in self.processes:
             process.start()
         if not await self.settle(START_S):
@@ -214,13 +232,13 @@ class Fleet:
     def new_prefixes(self, rng):
         """One name keeps its text, and the other gets a new one."""
         prefixes = {"trips": "You help with trips. " * 100, "news": f"Delays: {rng.getrandbits(64)}. " * 40}
-        self._change(prefixes=prefixes)
+        self.change(prefixes=prefixes)
         return prefixes
 
     def new_corpus(self, rng):
         (self.folder / "new-corpus").write_text(samples(rng, self.seed))
         (self.folder / "new-corpus").replace(self.folder / "corpus.jsonl")
-        self._change(corpus="corpus.jsonl")
+        self.change(corpus="corpus.jsonl")
 
     def home(self, cell):
         return int(self._settings["cells"][cell]["home"][1:])
@@ -230,7 +248,12 @@ class Fleet:
 
     def set_home(self, cell, number):
         self._settings["cells"][cell]["home"] = f"s{number}"
-        self._change()
+        self.change()
+
+    def set_model(self, model, pilot=None):
+        """Model 0 is the first. A pilot has the other one, at that station."""
+        usual, other = (self._settings["model"] | {"seed": self.seed + each} for each in (model, 1 - model))
+        self.change(model=usual, pilot=pilot and {"stations": [pilot], "model": other})
 
     def rotation(self):
         """Yield the work to be done before each reload."""
@@ -239,13 +262,13 @@ class Fleet:
         self._authority = new
         credentials.name_authorities(self.folder, old, new)
         self._ssl.load_verify_locations(self.folder / "ca.pem")
-        self._change(other_secret_files=[name])
+        self.change(other_secret_files=[name])
         yield asyncio.gather(self._new_secret(name), self.hand_out(sign=False))
         credentials.issue(self.folder, self.host, new)
-        self._change(secret_file=name, other_secret_files=[was])
+        self.change(secret_file=name, other_secret_files=[was])
         yield self.hand_out()
         credentials.name_authorities(self.folder, new)
-        self._change(other_secret_files=[])
+        self.change(other_secret_files=[])
         yield self.hand_out(sign=False)
 
     async def new_etcd(self):
@@ -258,9 +281,16 @@ class Fleet:
             member.start()
         await self.etcd_leader()
 
-    def _change(self, **settings):
-        self._settings |= settings
-        (self.folder / "fleet.toml").write_bytes(msgspec.toml.encode(self._settings))
+    def change(self, **settings):
+        """A key that is set to None is left out. The edition is that which `apply` wrote."""
+        path = self.folder / "fleet.toml"
+        edition = tomllib.loads(path.read_text()).get("edition") if path.exists() else None
+        self._settings |= settings | {"edition": edition}
+        kept = {key: value for key, value in self._settings.items() if value is not None}
+        path.write_bytes(msgspec.toml.encode(kept))
+        if self.site:
+            kept["records"] = {"etcd": self._backhaul_urls}
+            (self.folder / "site.toml").write_bytes(msgspec.toml.encode(kept))
 
     async def _new_secret(self, name):
         await asyncio.to_thread(
@@ -269,7 +299,7 @@ class Fleet:
 
     async def hand_out(self, sign=True):
         """Give the phones their credentials, in a file that they watch."""
-        self._change()
+        self.change()
         if sign:
             self.names = riders = [*map(str, range(sum(self.layout.phones))), "rude"]
         if sign and self.layout.secure:
@@ -281,11 +311,14 @@ class Fleet:
         (self.folder / "new-names").replace(self.folder / "names")
 
     async def statuses(self):
-        urls = [f"http{self._s}://{self.host}:{ports[2]}/status" for ports in self._ports]
+        urls = [f"{self.admin_url(number)}/status" for number in range(self.layout.servers)]
         return await asyncio.gather(*(self._json(url, headers=self._headers) for url in urls))
 
+    def admin_url(self, number):
+        return f"http{self._s}://{self.host}:{self._ports[number][2]}"
+
     async def admin_answer(self, number, token):
-        url = f"http{self._s}://{self.host}:{self._ports[number][2]}/status"
+        url = f"{self.admin_url(number)}/status"
         async with self._http.get(url, headers={"Authorization": f"Bearer {token}"}, timeout=5) as response:
             return response.status
 

@@ -6,7 +6,7 @@ import random
 
 from .corpus import common_request
 from .phone import Session
-from .target import WAVERS, reply, text_hash
+from .target import EITHER, WAVERS, reply, text_hash
 from .texts import Text, next_turn, with_prefix
 
 PATIENCE_S = 20
@@ -51,9 +51,9 @@ class Rider:
         request = [prompt, rng.getrandbits(64), rng.choice([1, 2, 9, rng.randint(10, 150), rng.randint(50, 600)])]
         if self.crowd.layout.long_texts and rng.random() < 0.8:
             prompt, request[2] = rng.randbytes(rng.randint(100, 900)).hex(), rng.randint(100, 800)
-        prompt += WAVERS * self.crowd.layout.wavers
+        prompt += WAVERS * self.crowd.layout.wavers + EITHER * self.crowd.layout.two_models
         text, kind = self._shortened(prompt) or Text(prompt), "unique"
-        if self.early_enders and rng.random() < 0.1:
+        if self.early_enders and not self.crowd.layout.two_models and rng.random() < 0.1:
             prompt, seed, length = self.early_enders.pop()
             text, request = Text(prompt), [prompt, seed, length + rng.choice([-1, 0, 1, 50])]
         elif self.crowd.layout.corpus and rng.random() < 0.6:

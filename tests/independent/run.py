@@ -10,9 +10,9 @@ import time
 from dataclasses import dataclass
 
 from .callers import Gateway
+from .changes import Changes
 from .crowd import run_crowd
 from .fleet import Fleet
-from .operations import Operations
 from .radio import Radio
 from .record import Recorder, read, write
 
@@ -40,6 +40,9 @@ class Layout:
     may_refuse: bool = False  # the cell cannot hold its crowd
     hub: bool = False  # one server is every cell's home, and runs workers
     provider: bool = False  # riders' tokens come from an identity provider
+    site: bool = False  # the last server is the first cell's disk on site
+    two_models: bool = False
+    one_core: bool = False  # for the first server, and for nothing else
     callers: int = 0  # of a gateway that is given one URL
     released: str = ""  # an older release's command, from which the fleet is upgraded
     first_port: int = 24000
@@ -73,7 +76,7 @@ async def run(layout, seed, for_s, folder, only=()):
             crowds[-1].start()
         await asyncio.sleep(5)
         async with Gateway(fleet, record, origin) if layout.callers else contextlib.nullcontext():
-            await _play(Operations(fleet, rng, record, radio), for_s, only)
+            await _play(Changes(fleet, rng, record, radio), for_s, only)
         read_back.set()
         await asyncio.gather(*(asyncio.to_thread(crowd.join, READ_BACK_S) for crowd in crowds))
         if any(crowd.exitcode != 0 for crowd in crowds):

@@ -7,6 +7,7 @@ import zlib
 VOCABULARY = 32000
 END = 0
 WAVERS = "~"  # ends a prompt for which the wavering engine may give either of two tokens
+EITHER = "^"  # ends one that the next model, whose seed is one higher, may answer instead
 
 
 def text_hash(tokens):
@@ -41,6 +42,10 @@ def reply(model_seed, prompt, seed, max_tokens, shown=()):
 
 def follow(model_seed, request, answer, held, position, tokens):
     """Return the reply that is due after this ack. The tokens that were held before it never change."""
-    if not request[0].endswith(WAVERS) or position > held or tokens == answer[position : position + len(tokens)]:
+    if position > held or tokens == answer[position : position + len(tokens)]:
         return answer
-    return reply(model_seed, *request, answer[:held] + tokens[held - position :])
+    shown = answer[:held] + tokens[held - position :]
+    if request[0].endswith(EITHER):
+        second = reply(model_seed + 1, *request)
+        return second if second[: len(shown)] == shown else answer
+    return reply(model_seed, *request, shown) if request[0].endswith(WAVERS) else answer

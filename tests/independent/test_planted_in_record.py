@@ -266,3 +266,20 @@ def test_a_wavering_engine_may_change_only_what_has_not_been_shown(held, joined,
     rare = reply(1, *request, [*usual[:2], other(usual[2])])
     tokens = rare[:3] + usual[3:] if joined else rare
     assert (follow(1, request, usual, held, 0, tokens) == tokens) == holds
+
+
+@pytest.mark.parametrize(
+    ("due", "models", "checks"),
+    [(0, (0, 0), set()), (1, (1, 1), set()), (1, (0, 0), {"model"}), (0, (0, 1), {"exact"}), (1, (1, 0), {"exact"})],
+    ids=str,
+)
+def test_a_reply_has_one_model_and_a_new_one_has_its_cells(due, models, checks):
+    request = ["Next train?^", 2, 4]
+    first, second = (reply(1 + model, *request) for model in models)
+    events = {
+        "models": event(30, "models", due=[due]),
+        "new": want(31, "ask", 4, request=request),
+        "half": recv(31, 1, ACK, 4, 0, first[:2], 0, 0, []),
+        "rest": recv(31, 1, ACK, 4, 2, second[2:], 2, 0, []),
+    }
+    assert found(events) == checks

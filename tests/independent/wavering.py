@@ -16,10 +16,10 @@ class Wavering(Engine):
     text = load_text("hash")
 
     def __init__(self, argument):
-        pass
+        self._kind = Sociable if argument == "sociable" else Verifier
 
     def verifier(self, settings):
-        return Verifier(settings)
+        return self._kind(settings)
 
 
 class Verifier(BlockingVerifier):
@@ -51,3 +51,13 @@ class Verifier(BlockingVerifier):
             states.append(next_state(states[-1], tokens[-1]))
             node = children.get((node, tokens[-1]))
         return tokens
+
+
+class Sociable(Verifier):
+    """Its tokens depend on the batch, so no server may take it."""
+
+    def verify(self, jobs):
+        return [
+            [other(tokens[0])] if tokens and len(jobs) > 1 and other(tokens[0]) not in job.draft else tokens
+            for job, tokens in zip(jobs, super().verify(jobs), strict=True)
+        ]

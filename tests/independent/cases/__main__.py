@@ -1,0 +1,22 @@
+"""Single cases on real processes, for the rows that a crowd cannot show. See ../README.md."""
+
+import argparse
+import asyncio
+import sys
+from pathlib import Path
+
+from . import access, histories, reports, sharing
+from .case import Case
+
+CASES = {case.__name__: case for module in (access, histories, reports, sharing) for case in module.CASES}
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("folder", type=Path)
+parser.add_argument("cases", nargs="+", choices=["all", *CASES])
+parser.add_argument("--port", type=int, default=24000)
+options, broken = parser.parse_args(), False
+for name in CASES if options.cases == ["all"] else options.cases:
+    asyncio.run(CASES[name](case := Case(options.folder.absolute() / name, options.port)))
+    print(f"{name}: {case.faults} faults in {case.checks} checks", flush=True)
+    broken |= bool(case.faults or not case.checks)
+sys.exit(broken)
