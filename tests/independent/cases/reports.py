@@ -17,6 +17,7 @@ SCENARIO = """seed = 1
 duration_s = 12
 warmup_s = 2
 verifier = { max_batch = 64, fixed_ms = 30.0 }
+uplink = { capacity_mbit_s = 40.0, bytes_per_draft_token = 0, packet_overhead_bytes = 52 }
 [[phones]]
 count = 20
 join_s = 0
