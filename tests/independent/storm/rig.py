@@ -101,7 +101,7 @@ class Rig:
 
     def start(self, *names):
         for name in set(names or self.processes) - self.up:
-            if self.workers and name in self.ports:
+            if self.workers and name in self.ports and name not in self.site[1:]:
                 command = self.processes[name].command
                 command[8:] = [*(w for w in command if "--via" in w), f"--workers={random.choice(self.workers)}"]
             self.processes[name].start()
