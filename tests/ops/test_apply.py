@@ -115,6 +115,14 @@ def test_a_first_edition_is_refused_while_nothing_shows_what_it_would_delete(tmp
         assert apply(fleet, file, "--over", "unknown").returncode == 3
 
 
+def test_the_operator_is_told_to_empty_a_site_disk_that_leaves(tmp_path):
+    with real_fleet(tmp_path, "ab") as fleet:
+        file, servers = desk(fleet), fleet.settings.servers
+        added = apply(fleet, file, servers=(*servers, replace(fleet.new_server("d"), disk_only=True)))
+        assert (added.returncode, "empty" in added.stdout) == (3, False)
+        assert "Stop d and empty its data folder" in apply(fleet, file, servers=servers).stdout
+
+
 def test_a_desk_with_another_secret_applies_nothing(tmp_path):
     with real_fleet(tmp_path, secure=True) as fleet:
         write_secret(tmp_path / "other")

@@ -125,6 +125,8 @@ def _edit(
             print(f"from edition {before.id}:" if before.id else "from the servers' own fleet files:")
             print(*(list(edits.changes(before.settings, file.shared)) or ["no change"]), sep="\n")
             refusals += edits.objections(old := file.fleet(before), new, working)
+            for name in (each.name for each in old.servers if each.disk_only and not new.server(each.name)):
+                print(f"Stop {name} and empty its data folder, or it could later serve with a home that is restored.")
             if not {*deleting}.issuperset(lost := edits.losses(old, new)):
                 refusals.append(f"this deletes saved sessions. If you mean that, add --deleting {' '.join(lost)}")
     if refusals:
