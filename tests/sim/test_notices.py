@@ -103,6 +103,21 @@ def test_the_latest_notice_outlasts_a_fault_even_if_it_repeats_an_earlier_one(fa
     sim.conclude()
 
 
+@pytest.mark.parametrize("into_the_second_s", [0.91, 0.93, 0.95, 0.97, 0.99])
+def test_the_notice_outlasts_an_edit_that_shortens_the_retention(into_the_second_s):
+    sim = quiet()
+    notice = publish(sim, CLOSED)
+    sim.run_for(20)
+    table = sim.primary().node.copies[0].table
+    second = table.clock
+    while table.clock == second:
+        sim.run_for(0.005)
+    sim.run_for(into_the_second_s)
+    sim.reload(replace(sim.fleet, retention_s=15))
+    sim.run_for(3)
+    assert current(sim) == notice
+
+
 def test_a_notice_stays_for_good_and_a_replaced_one_only_while_requests_name_it():
     sim = quiet(retention_s=15)
     first, app = publish(sim, CLOSED), App(sim)
