@@ -50,3 +50,16 @@ Rule 6 was tried on a hub of four cells that dies beside three ordinary servers,
 | --- | --- | --- |
 | 6 µs | No late turn, 1.71 s at most; resumes 5.5 s | No late turn, 1.95 s; 5.5 s |
 | 10 µs | 71 late, up to 2.86 s; resumes 6.8 s | 4 late, up to 2.16 s; 7.2 s |
+
+## On real processes
+
+`benchmarks/hub.py --server-cores N` ran on 32 virtual cores, with each of the three servers held to so many. These are single runs at 505ca84, which has rules 1 to 5. The host withheld under 1% of the CPU.
+
+| 8,000 phones join in | Cores | Tokens/s | Longest wait | Moves | Crowd late, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 15 s, which is `hub` | 2 | 34,507 | 1.42 s | 0 | 1 ms |
+| 6 s | 2 | 42,686; 50,356 | 1.98; 4.04 s, and 137 were late | 5; 2 | 14 ms |
+| 6 s | 1 | 6,052 | 2.24 s, and 49 were late | 0 | 7 ms |
+
+Where cells moved, the standbys' verifiers gave part of those tokens. Half of that rush, 4,000 phones on one core, gave 15,208 tokens/s and a longest wait of 1.36 s.
+Six more rushes ran on a host that withheld two thirds of the CPU, and all were late, by up to 7.1 s. There a front took 0.3 to 0.8 s over one turn of its loop.

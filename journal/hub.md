@@ -62,7 +62,7 @@ Having the crowd nap for 1 ms gave 72,300 and saved it no CPU, and was not kept.
 
 ## Two cores
 
-Held to two cores, a hub [is late, and its cells move](bugs/hub-on-two-cores.md). These runs took 17 s, with all riders joining in 6 s. The crowd ran up to 20 ms late at p99, and its shapers up to 60 ms. No change was kept.
+Before [CPU counted in admission](cpu-in-admission.md), a hub that was held to two cores [was late, and its cells moved](bugs/hub-on-two-cores.md). These runs took 17 s, with all riders joining in 6 s. The crowd ran up to 20 ms late at p99, and its shapers up to 60 ms. No change was kept.
 
 | Change | Tokens/s | Longest wait | Moves |
 | --- | --- | --- | --- |
@@ -130,10 +130,9 @@ With that mended, workers on batches of 600 to 750 ms kept the 2 s in eight smal
 
 - **`hub-lost`,** shortened, gave 53,301 and 52,778 tokens/s before its fault, against a goal of 65,000. Every rider resumed, within 3.1 and 2.4 s. Simulated, it gives 66,700 with workers and 74,100 in one process.
   Its riders have a turn each 120 ms, so a 30 ms slice probably costs them more than the hub's.
-- **Long prompts, or a tight cache.** On small random hubs in the simulator, workers mostly gave 90% or more of one process's goodput. With prompts of up to 1,000 tokens they gave 47% to 92%.
-  This is [an open bug](bugs/workers-with-long-prompts.md). Of 44 such hubs with a fault each, one broke a promise, after a power cut, and did so in one process too.
-- **Two cores** gave 44,004 tokens/s with two workers, but [some waits were late](bugs/hub-on-two-cores.md).
+- **A tiny cache** still [costs workers a tenth or more](bugs/workers-with-long-prompts.md).
+- **Two cores** are [still late in a very quick rush](cpu-in-admission.md#on-real-processes).
 - **An identity provider's tokens** have not been measured on a full hub. Those of `--secure` come from the fleet's secret. **`strong-station`** is one cell, whose process fills its core.
 - **CPU** is 60 µs a token, against a goal of 40. No work was done on the cost of a turn.
-- **Plug-in engines** run as one process, since servers compare those by the text that one process holds.
-- The simulator's workers live and die together, and `chaos` draws none. The bench's disk and clock faults do not reach workers.
+- **A plug-in's tokenizer** does not read ahead on a standby with workers, so its inherited replies wait for their counts.
+- The bench's disk and clock faults do not reach workers.

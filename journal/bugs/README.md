@@ -8,8 +8,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
-| [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | open | measuring the hub |
-| [With long prompts, workers give less than one process](workers-with-long-prompts.md) | open | small random hubs in the simulator |
+| [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
+| [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
@@ -17,7 +17,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
-| [One process admits more riders than it can serve](one-process-admits-too-many.md) | open | running `hub` with a single worker |
+| [One process admits more riders than it can serve](one-process-admits-too-many.md) | partly fixed | running `hub` with a single worker |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | partly fixed | running `full-heirs` on real processes |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |

@@ -1,6 +1,6 @@
 # A full hub on two cores is late, and its cells move
 
-State: open
+State: partly fixed
 
 Found by: measuring the hub
 
@@ -17,9 +17,12 @@ So cells left "as its process keeps stalling" or "as its disk has stalled", and 
 **The waits.** Stopping those moves [did not stop the late waits](../hub.md#two-cores). In the rush, single ticks ran up to 1.2 s late, and the worker itself computed for half of that.
 Admission opens again in each lull, so one worker grew until a round of its turns took 1.8 s. This looks like [the fault of one process](one-process-admits-too-many.md), which should be mended first.
 
+## The fix, and what is left
+
+[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. That page has the runs. The whole scenario keeps every promise on two cores, but a rush of 6 s can still be late.
+
 ## The test
 
-`test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py` is expected to fail. Its two workers share one slow simulated core, riders wait 6.1 s, and cells move twice.
-Simulated workers count each other's CPU as their own, so it shows the overload, and not the mistaken lag.
+`test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py`, whose two workers share one slow core. The simulator has no front, and no test shows what is left.
 
 The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).

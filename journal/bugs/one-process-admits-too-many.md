@@ -1,6 +1,6 @@
 # One process admits more riders than it can serve
 
-State: open
+State: partly fixed
 
 Found by: running `hub` with a single worker
 
@@ -9,11 +9,14 @@ Found by: running `hub` with a single worker
 Eight cells of 1,000 phones joined one process within 15 s. In three real runs at 1188464 it refused 4,400 to 23,700 requests, but still seated 4,700 to 7,000 phones, who waited up to 6.0, 3.8 and 2.7 s.
 In two of the runs it also refused sessions that it had admitted. The load generator ran at most 33 ms late at p99. With a worker for each cell, this load does not fill a process.
 
-## What causes it
+## What caused it
 
-That was not traced. [Admission closes](../one-price.md#the-forecast-and-a-servers-cpu) only while ticks run over 50 ms late, and opens again in every lull. It also does not see messages that wait in the front.
-A limit on seats that is lowered at each overload, and raised slowly, has not been tried.
+[Admission closed](../one-price.md#the-forecast-and-a-servers-cpu) only while ticks ran over 50 ms late, and opened again in every lull. The hellos and refusals of phones with no seat also went ahead of the turns.
 
-## The test
+## The fix
 
-`test_a_process_that_is_far_too_slow_keeps_the_2_s` in `tests/sim/test_uneven.py` is expected to fail. It is a simulated overload, which may not have the same cause.
+[Seats now follow the rate of turns that the process is measured to give](../cpu-in-admission.md). What is left is [the quickest rushes](hub-on-two-cores.md).
+
+## The tests
+
+`test_a_process_that_is_far_too_slow_keeps_the_2_s` in `tests/sim/test_uneven.py`, and `tests/core/test_cpu_seats.py`.
