@@ -340,7 +340,8 @@ class Node:
 
     def _calm(self, now: float) -> bool:
         resources, loop = self.resources, self.resources.loop
-        if resources.draining or resources.prefill.recovering() or (loop.has_work() and not loop.pressed()):
+        idle = loop.runner.idle and not (loop.has_work() or self.lender.hosted)
+        if resources.draining or resources.prefill.recovering() or not (idle or loop.pressed()):
             return False
         return all(cell.calm(now) for cell in self.cells.values())
 
