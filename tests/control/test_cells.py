@@ -78,7 +78,9 @@ def test_a_slow_verifier_with_all_its_seats_taken_keeps_the_promises(policy):
 
 def test_a_higher_floor_lifts_the_slowest_phones():
     scenario = small("token-cost")
-    assert run(scenario, floor_tokens_s=0).slowest_5_percent_tokens_s < 1.7  # a turn every 0.8 s
+    without = run(scenario, floor_tokens_s=0)
+    assert without.longest_wait_s > 0.78  # some have only the turn that is due every 0.8 s
+    assert without.slowest_5_percent_tokens_s < 2  # 1.6 to 1.9, by the seed
     assert run(scenario, floor_tokens_s=3.5).slowest_5_percent_tokens_s > 3.1
 
 

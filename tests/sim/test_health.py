@@ -255,7 +255,7 @@ def test_status_exits_with_3_while_a_server_that_answers_is_catching_up(monkeypa
         return stopped.value.code
 
     sim = running()
-    monkeypatch.setattr(status, "load_fleet", lambda _: sim.fleet)
+    monkeypatch.setattr(status, "current_fleet", lambda _, trusting: sim.fleet)
     monkeypatch.setattr(AdminClient, "statuses", statuses)
     behind = sim.machines["s2"]
     sim.faults.inject("kill", behind)()

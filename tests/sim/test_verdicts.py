@@ -20,10 +20,10 @@ from draftcell.lab.sim.world import LateError
 RETENTION_S = 15
 
 
-def in_custody():
+def in_custody(sound=True):
     """Two riders have each had one reply of 10 tokens."""
     sim = running({"count": 2, "reply_tokens": 10, "think_s": 1000}, for_s=0, retention_s=RETENTION_S)
-    custody = Custody(sim, sound=True)
+    custody = Custody(sim, sound=sound)
     sim.run_for(2)
     return sim, custody
 
@@ -160,15 +160,16 @@ def test_erased_text_may_come_back_only_if_nothing_remembers(remembered_by, monk
 
 @pytest.mark.parametrize("wrong_date", [True, False])
 @pytest.mark.parametrize("restored", [True, False])
-def test_other_tokens_are_wrong_unless_both_the_store_and_the_dates_were(wrong_date, restored, monkeypatch):
-    sim, custody = in_custody()
+@pytest.mark.parametrize("sound", [True, False])
+def test_other_tokens_are_wrong_unless_the_engine_store_and_dates_all_were(wrong_date, restored, sound, monkeypatch):
+    sim, custody = in_custody(sound)
     sim.primary().date_error_s = 3600 * wrong_date
     session = sim.primary().node.stored(0)[0]
     if restored:
         restore(sim, custody, *backup(sim))
     session.tokens[-1] += 1
     primaries_also_hold([session], monkeypatch)
-    if wrong_date and restored:
+    if wrong_date and restored and not sound:
         sim.run_for(1)
         assert len(sim.excused[Excuse.WRONG_DATES]) == 1
         return
