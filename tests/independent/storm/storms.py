@@ -263,6 +263,32 @@ async def doubt(rig, ledger, rng):
         await asyncio.sleep(9)
 
 
+async def rival(rig, ledger, rng):
+    """All but s0 go back, give it up, and serve on. It returns with the history that they forgot."""
+    await all_home(rig, ledger)
+    await ledger.rest()
+    (how := rng.choice([rig.kill, rig.pause, rig.pause]))("s0")
+    rig.kill(*(others := sorted(set(rig.processes) - {"s0"})))
+    for name in others:
+        rig.restore(name, rng.choice([rng.choice(rig.backups[name]), *[None] * (name != "etcd")]))
+    earlier, ledger.exposed = [each for each in ledger.replies if each.session], set(ledger.erased)
+    for each in ledger.replies:
+        each.gone = "unsure"
+    rig.start(*others)
+    await rig.settle()
+    ledger.say(f"{how.__name__} s0: {await rig.command('recover', '--without=s0')}")
+    ledger.riding.set()
+    await asyncio.sleep(served_s := rng.choice([3, rig.settings["retention_s"] + 6]))
+    if cut := rng.random() < 0.4:
+        rig.kill(*rig.names[1:])
+    rig.wake()
+    rig.start()
+    ledger.say(f"s0 returns after {served_s} s" + ", in a power cut" * cut)
+    await asyncio.sleep(8)
+    for each in earlier if served_s > 3 and not cut else ():
+        each.gone = "expired"
+
+
 async def upgrade(rig, ledger, rng):
     """From `--program`, after an erasure and a recovery that one disk may have missed. The first starts are killed."""
     await calm(rig, ledger)
@@ -357,5 +383,5 @@ async def quiet(rig, ledger, rng):
 
 
 DISKS, ERASURES = (running, stopped, most, full), (erasure, compaction, forgotten, stray)
-OTHERS = history, removal, doubt, early, upgrade, processes, quiet
+OTHERS = history, rival, removal, doubt, early, upgrade, processes, quiet
 STORMS = {each.__name__: each for each in (*DISKS, *ERASURES, *OTHERS)}
