@@ -115,10 +115,22 @@ async def test_the_id_of_an_item_or_a_call_does_not_lead_to_the_rest_of_its_conv
 
 
 @in_loop
+async def test_a_caller_with_another_key_can_recall_nothing_by_its_id():
+    async with reciting("At 9:15.") as (cell, sdk):
+        first, other = await sdk.responses.create(**ASK), sdk.with_options(api_key="another")
+        with pytest.raises(openai.BadRequestError, match="does not hold"):
+            await other.responses.create(**ASK, previous_response_id=first.id)
+        with pytest.raises(openai.BadRequestError, match="does not hold"):
+            await other.responses.create(model="hash", input=[{"type": "item_reference", "id": first.output[0].id}])
+        assert len(cell.requests) == 1
+
+
+@in_loop
 async def test_references_cannot_make_a_huge_history():
     async with reciting("x" * 500) as (_, sdk):
         first = await sdk.responses.create(**ASK)
-        async with raw(sdk, "responses", json={"input": [{"id": first.output[0].id}] * 20_000}) as response:
+        body = {"input": [{"id": first.output[0].id}] * 20_000}
+        async with raw(sdk, "responses", json=body, headers=sdk.auth_headers) as response:
             assert "of earlier items" in (await response.json())["error"]["message"]
 
 

@@ -209,7 +209,7 @@ class Gateway:
     def _read(self, http: web.Request, kind: Kind, data: bytes, shared: Shared | None) -> Asked | Pool:
         """It can take seconds, so it must not run on the loop. It gives a pool if it needs that one's shared texts."""
         shape: Callable[[Source], Answer] = Completion
-        usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory)
+        usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory, self._access.circle(http, ""))
         try:
             body = kind.parse(data)
             self._check_model(body.model)

@@ -71,14 +71,16 @@ class Memory:
 class Conversation:
     """One request's use of the memory. What it keeps has the origins of all that it has recalled."""
 
-    def __init__(self, memory: Memory) -> None:
+    def __init__(self, memory: Memory, caller: bytes) -> None:
+        """An id means nothing to any other `caller`."""
+        self._caller = caller.hex()
         self.origins: set[Origin] = set()
         self._memory = memory
         self._recalled: dict[tuple[str, str], Entry] = {}
 
     def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
         """With their size in bytes. They may go nowhere before `confirm` has returned."""
-        if (entry := self._memory.entries.get(key)) is None:
+        if (entry := self._memory.entries.get(self._caller + key)) is None:
             raise _not_held(key, field)
         self._recalled[key, field] = entry
         self.origins |= entry.origins
@@ -92,7 +94,8 @@ class Conversation:
                 raise _not_held(*asked)
 
     def keep(self, key: str, turns: list[Turn]) -> None:
-        self._memory.keep(key, Entry(msgspec.json.encode(turns), time.monotonic(), frozenset(self.origins)))
+        entry = Entry(msgspec.json.encode(turns), time.monotonic(), frozenset(self.origins))
+        self._memory.keep(self._caller + key, entry)
 
 
 async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
