@@ -66,3 +66,15 @@ The danger is real: that standby may have won a claim which the store then lost,
 
 The model got a record that names the site, a site that is declared off and named again, and the late merge, before the code did. It held in 10,000 histories. It has no edits of the fleet file, and a site's term is one step in it.
 `tests/sim/test_site_disk.py` plants its mutants in the real code. Planting those of ranks and vouches too (`test_planted_ranks.py`) showed that no test held a move to its new cell's rank and stamp, since seating it overwrites both.
+
+These runs were on real processes with etcd, one of each:
+
+| Scenario | Cores | Result |
+| --- | --- | --- |
+| `cut-off-station`, before the two committed alone after 0.1 s | Eight of its own | Every promise held. All resumed in 2.2 s, and 95% of the train had a first token in 0.34 s. |
+| `cut-off-station`, since | Shared, at a load of 17 to 54 | The cut kept every promise, and 95% of the train had a first token in 0.61 s. **48 waits of up to 2.45 s** came 23 s after the repair, when every cell's goodput dipped. They were not traced. |
+| `district-power-cut`, twice | Shared, at a load of 31 to 84 | **Resumes of 12.1 and 7.5 s,** and one wait of up to 2.11 s in each. In the first, a restarted server took 7 to 10 s to run its first batch. The simulator resumes in 2.1 s. |
+| A home that is killed while it is cut off | Shared, at a load of 50 | **Resumes of 5.9 s,** before a lone site's wait was halved |
+| Both standbys and the reserve are killed, with 55,702 sessions saved | Eight of its own | Acks stopped for 1.33 s, and the longest wait was 1.84 s |
+
+The rows in bold have yet to be run on quiet cores.
