@@ -123,3 +123,15 @@ Each session has its own checksum, so damage costs that disk only the sessions t
 | An index is damaged or missing | Rebuilds it at the next start |
 | At a start, the disk has under 1 MiB free | Gives its copy to any recovery, and saves nothing until there is room |
 | `lineage.json` is missing, damaged or old | Writes it again. It keeps the sessions if they are of the fleet's model. |
+
+## The folder's files
+
+| File | Holds |
+| --- | --- |
+| `cell-N/log-*`, `last-write` | The cell's running sessions, and where that log should end |
+| `cell-N/sessions-*`, `index-*` | Finished and idle sessions, and where each lies. |
+| `lineage.json`, `settings.json.gz`, `erasures`, `candidates.json` | Which fleet it belongs to, the fleet's settings and erasures, and which servers could lately hold each cell |
+| `format-3`, `entries.sqlite` | Only the format's number. A server refuses a higher one. |
+
+The first start of 0.5.0 converts a folder of format 1 or 2. That needs room for a second copy, takes about 6 s for 100,000 sessions, and can be interrupted.
+A session takes its prompt, 4 bytes a token and about 90 bytes more.
