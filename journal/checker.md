@@ -68,3 +68,23 @@ the report, with 32,000 violations, were the same to the byte. The tests put eve
   If only some servers lose power, that holds for the cells that they led or left with one candidate. Other cells have 5 s from the fault.
 - A standby's fault, `drain`, `clock_jump`, `etcd_down` and a return home earn no extra time.
 - If any fault names `servers`, a *dark* cell breaks `resume`: somebody waited there for 15 s, with its power on, while no new request got a token.
+
+## The history's events
+
+`history.jsonl` has one object a line, in time order, with `t` in seconds from the start and an `event`:
+
+| `event` | Other keys |
+| --- | --- |
+| `prefix`, `posting`, `notice` | `name`, `text`; and `cell`, for a notice's first call and for its success |
+| `ask`, at the first attempt | `phone`, `cell`, `session`, `prompt`, `seed`, `max_tokens`, and any `prefix`, or `notice` with the `waited_s` to fetch it, which the first token's time includes |
+| `admit`, `refuse`, `error` | `phone`, `session`; for an error, `kind` and `message` |
+| `ack`, with repeats | `phone`, `session`, `position`, `tokens`, `epoch`, and `fresh` if it tells of a new commit. Two fresh acks never share a position. |
+| `leave`, `move` | `phone`; for a move, the new `cell` |
+| `shares` | `cell`, `epoch`, `set` (phone to new share) |
+| `batch` | `server`, `end`, `sequences`, `drafted`. With a cache, `cached` and `jobs`, each `[session or prefix, tokens prefilled, position checked or null, tokens yielded]`. |
+| `fault`, `repair` | `kind`, `target`, `cell`, `server`, or else `kind`, `servers`; for a fault, the cells that it `leads` |
+| `read`, `stored` | `cell`; then each `session` and its saved `tokens`, or `gone` |
+| `load` | `late_p50_ms`, `late_p99_ms`, `late_max_ms` |
+
+In the report, an unfinished reply counts as one of those that ran longer than it had. `first_token_s` and `first_token_outside_faults_s` both count a request that had waited over 2 s and got no token.
+For the second, a server that is dead from the warm-up to the end is no fault. A phone that vanishes has its sockets freed 12 minutes later.
