@@ -49,3 +49,14 @@ The standby's processor time for relaying a whole cell was not measured on real 
 
 The pings could not be deleted, since phones of 0.1.0 ask for no relay. For them the first column above still holds, and prompts far longer than the
 recent ones can still cause a futile handover. At 0.1.0 no cut was mended at all.
+
+## Asking for a relay
+
+Asking for a relay is quicker than waiting for one. To ask, set `relays` in `Hello`, and:
+
+1. After 1.5 s of a session without hearing a primary, send `Alive` with `lost` on a live spare, unless you still hear the first of `servers`.
+   Try each in turn, after as long as you have waited so far, or 5 s at most.
+2. Switch to a `Status` with `relayed` if you still do not hear the primary.
+3. Keep dialling the primary. Switch back at a `serving` `Status` of the same epoch without `relayed`.
+4. A `Status` without `relayed` ends a relay; keep the link. After that or a close, ask again at once.
+5. If `Admit` comes on another link of the primary's epoch, an older request took the seat. Send `Resume` again.
