@@ -148,3 +148,20 @@ SmolLM2-360M, after a call and its result, with no more calls allowed, on four c
 | No `<tool_`, and no `<` to begin with | Plain words, four times, though all four were apologies |
 
 I had expected the second to do. Cutting the text at a marker alone gives an empty reply. So a model that obeys grammars gets the last rule, and the reader cuts for every model.
+
+## The limits of schemas and grammars
+
+These are refused, and may be ignored in a best-effort tool:
+
+- `uniqueItems`, `not`, overlapping `patternProperties`, or a `minProperties` that needs two keys beyond `required`;
+- a `$ref` to another file, or through a `default`, `const`, `enum`, `example` or `examples`;
+- a `pattern` with look-around or `\b`, or with an unescaped `[`, `&&`, `--` or `~~` in a class;
+- a string that needs an ASCII control character other than `\b`, `\f`, `\n`, `\r` or `\t`;
+- a number in `enum` or `const` that a double would round, or a `multipleOf` of over eight digits.
+
+Bounds are narrowed to ±10¹⁸, and one that a double would round moves slightly inwards. Patterns mean what they do in JavaScript. Dates and times exist, with no leap seconds.
+Strings have no `\u` escapes, and a further property may repeat but never takes a named one's key.
+If the history has calls and no more are allowed, a built-in model may not begin its reply with `<`.
+
+A server refuses a grammar that takes over 0.2 s to compile. One that
+outgrows llguidance's limits ends the reply with `LENGTH`, and one that needs 0.2 s for one token, keeps taking over 4 ms a token, or needs 256 MB ends it with `bad_request`. Its time is charged to [the phone's account](../docs/scheduling.md#admission).
