@@ -113,7 +113,7 @@ class Borrow(Message):
     serial: int
     offered_at: Seconds | None  # None for turns that are due or have outbid the price, and need no offer
     loans: list[Loan]
-    waited_s: float = 0.0  # the longest of their waits
+    waited_s: Seconds = 0.0  # the longest of their waits
     bidding: bool = False  # they are not due yet
     foreign: bool = False  # the borrower has another engine, so they are checked even without lending
 
