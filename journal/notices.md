@@ -70,5 +70,6 @@ A cold burst prefilled 1,700 to 2,000 tokens on the primary. Ten replies of each
 
 - With all ways on one fleet, those with a tool took twice as long, and I blamed the grammar. That costs 11 ms of CPU a request. The batches showed that the slow bursts had used no helper, as the first published run above seems not to have either. Why the pool sometimes invites none is not established.
 - The first 84 fleets of `chaos --only notices` had seven failures. Four were the checker's (one was replayed to show it): a call that fails may still have published, so the history now has a `posting` event at the first attempt.
-  Three changed the notice every 2 s on verifiers that needed the whole 3 s for one, and in one of those a cell did not get home in 30 s. `chaos` now leaves 4 s at least, so that load is no longer tried. The next 141 fleets all passed.
+  Three changed the notice every 2 s on verifiers that needed the whole 3 s for one. In two, the one caller fell behind, which the checker now allows for. In the third [a cell did not get home](bugs/notices-keep-a-cell-from-home.md).
+  For a while `chaos` left 4 s at least, and 141 fleets passed. That only hid the fault, so the 2 s are back.
 - That touching the current notice at each tick was enough. After an edit that shortened `retention_s`, the cell's next second could come first, and expired it at 2 of 50 simulated moments. A reload now touches it.

@@ -7,6 +7,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [Notices that keep changing keep a cell from its home](notices-keep-a-cell-from-home.md) | open | `chaos`, seed 384 of the fleet `notices` |
 | [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |

@@ -11,11 +11,15 @@ from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
 from draftcell.errors import UserError
 from draftcell.lab.check.checker import Checker
+from draftcell.lab.check.notices import Notices
+from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.scenario.notices import posting, published
 from draftcell.lab.scenario.spec import VerifierSpec, draw_phones
 from draftcell.lab.sim.cluster import as_events
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.world import LateError
 from draftcell.models import notices
 from draftcell.models.chats import chat_blocks
 from draftcell.models.standin.words import Words
@@ -223,6 +227,20 @@ def test_the_checker_catches_a_stale_notice_and_one_that_was_never_prefilled():
 
 
 @pytest.mark.parametrize(
+    ("every_s", "call_s", "enough"), [(2, 3.1, True), (2, 0.1, False), (3, 3.1, True), (2, 9, False)]
+)
+def test_only_slow_calls_excuse_notices_that_were_never_published(every_s, call_s, enough):
+    plan = replace(scenario(notice_bytes=32, notice_every_s=every_s), duration_s=60)
+    judge = Notices(verdicts := Verdicts(), plan, 0)
+    for number in range(int(60 / (apart_s := max(call_s, 3.1)))):
+        text, at_s = f"{number:032}", number * apart_s
+        for event in as_events([posting(0, text, at_s), published(0, text, at_s, at_s + call_s)]):
+            judge.posted(event)
+    judge.finish()
+    assert (not verdicts["bench"].examples) == enough
+
+
+@pytest.mark.parametrize(
     ("body", "reason"),
     [
         (b'{"text": "%s"}' % (b"x" * 32_769), "32769 bytes, and may have 32768"),
@@ -274,3 +292,17 @@ def test_a_mark_that_a_rider_types_stays_text():
     for said in notices.Notice(), replace(notice, text=None):
         app.ask(said, typed)
         assert app.reply() == target(chat(notice if said.version else said, typed))
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/bugs/notices-keep-a-cell-from-home.md")
+def test_a_cell_returns_to_a_home_whose_notices_keep_changing():
+    riders = {"count": 3, "cell": 3, "cells": 4, "prefix": "trips", "reply_tokens": 300}
+    texts = {"prefix_bytes": {"trips": 3000}, "notice_bytes": 1200, "notice_every_s": 2}
+    plan = scenario(riders, stations=[{"server": 0, "cells": [3, 4, 5, 6]}], **texts)
+    verifier = VerifierSpec(max_batch=8, fixed_ms=60, prefill_token_ms=2, max_batch_tokens=64, cache_tokens=8000)
+    sim = Trial(replace(plan, verifier=verifier), ControlSettings(), Hardware(workers=3), 1)
+    sim.run_for(10)
+    wake = sim.faults.inject("hang_worker", cell=4)
+    sim.run_for(3)
+    wake()
+    sim.settle()

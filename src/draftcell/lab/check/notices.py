@@ -1,12 +1,13 @@
 """Whether each cell had its notices, and each request began with its own cell's latest."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from draftcell.lab.check.events import Ask, Notice, Posting
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
 
 REPLACED_S = 5.0  # for which a request may still name the one before
+SLOWEST_CALL_S = 3.5  # with no fault: a call waits up to 3 s for its prefill, and the next is not made before
 
 
 class Notices:
@@ -18,6 +19,7 @@ class Notices:
         self._posted: defaultdict[int, list[Notice]] = defaultdict(list)
         self._latest: dict[int, Posting] = {}
         self._texts: set[str] = set()
+        self._slow_calls: Counter[int] = Counter()
 
     def posted(self, notice: Posting) -> None:
         if not isinstance(notice, Notice):
@@ -27,6 +29,7 @@ class Notices:
             self._verdicts.broken("bench", notice.t, f"the notice {notice.name} is not new text of the right length")
         self._texts.add(notice.text)
         self._posted[notice.cell].append(notice)
+        self._slow_calls[notice.cell] += notice.t > self._latest.get(notice.cell, notice).t
 
     def all(self) -> list[Posting]:
         return [*self._latest.values(), *(notice for notices in self._posted.values() for notice in notices)]
@@ -45,7 +48,9 @@ class Notices:
     def finish(self) -> None:
         """The last that is due may be too late to count."""
         scenario = self._scenario
-        due = max(scenario.duration_s // (scenario.notice_every_s or scenario.duration_s), 1)
+        every_s = scenario.notice_every_s or scenario.duration_s
         for cell in scenario.cells if scenario.notice_bytes else ():
+            held_s = self._slow_calls[cell] * max(SLOWEST_CALL_S - every_s, 0)
+            due = max((scenario.duration_s - held_s) // every_s, 1)
             if (count := len(self._posted[cell])) < due:
                 self._verdicts.broken("bench", scenario.duration_s, f"cell {cell} had {count} of its {due:.0f} notices")

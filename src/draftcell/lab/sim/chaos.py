@@ -378,7 +378,7 @@ def _noticed(rng: random.Random, scenario: Scenario) -> Scenario:
     """Some outlast the retention. The checker knows a notice by one name, so all phones have the same prefix."""
     groups = [replace(group, prefix=scenario.phones[0].prefix) for group in scenario.phones]
     staff = replace(groups[0], count=rng.randint(1, 2), staff=True)
-    notices = {"notice_bytes": rng.choice((300, 1200)), "notice_every_s": rng.choice((4.0, 7.0, 25.0))}
+    notices = {"notice_bytes": rng.choice((300, 1200)), "notice_every_s": rng.choice((2.0, 7.0, 25.0))}
     return replace(scenario, phones=(*groups, staff), **notices)
 
 
