@@ -115,12 +115,20 @@ def test_a_first_edition_is_refused_while_nothing_shows_what_it_would_delete(tmp
         assert apply(fleet, file, "--over", "unknown").returncode == 3
 
 
-def test_the_operator_is_told_to_empty_a_site_disk_that_leaves(tmp_path):
-    with real_fleet(tmp_path, "ab") as fleet:
-        file, servers = desk(fleet), fleet.settings.servers
-        added = apply(fleet, file, servers=(*servers, replace(fleet.new_server("d"), disk_only=True)))
-        assert (added.returncode, "empty" in added.stdout) == (3, False)
-        assert "Stop d and empty its data folder" in apply(fleet, file, servers=servers).stdout
+@pytest.mark.parametrize("dead", "ad")
+def test_a_sites_machine_that_cannot_be_told_leaves_only_on_the_operators_word(tmp_path, dead):
+    with real_fleet(tmp_path) as fleet:
+        servers = (*fleet.settings.servers, replace(fleet.new_server("d"), disk_only=True))
+        fleet.write(replace(fleet.settings, servers=servers, cells=(CellSettings(id=0, home="a", site_disk="d"),)))
+        fleet.run("apply")
+        fleet.start("d")
+        until(lambda: fleet.cell("b").get("site_disk") == "d")
+        fleet.kill(dead)
+        file, left = desk(fleet), tuple(each for each in servers if each.name != dead)
+        assert apply(fleet, file, cells=(CellSettings(id=0, home="b"),)).returncode == 3  # now only the record says so
+        refused = apply(fleet, file, servers=left)
+        assert (refused.returncode, f"add --deleting {dead}" in refused.stderr) == (2, True)
+        assert apply(fleet, file, "--deleting", dead).returncode == 0
 
 
 def test_a_desk_with_another_secret_applies_nothing(tmp_path):

@@ -19,8 +19,10 @@ from draftcell.errors import UserError
 from draftcell.net.admin_client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
 from draftcell.net.overview import some
 from draftcell.protocol.admin import ServerStatus
+from draftcell.protocol.peer import Record
 from draftcell.records.client import opened
-from draftcell.records.store import LINEAGE, StoreError
+from draftcell.records.lineage import decoded
+from draftcell.records.store import LINEAGE, Store, StoreError
 from draftcell.settings import Fleet, ServerSettings, check_addresses
 
 ONLY_ABSENT = 3
@@ -50,6 +52,7 @@ def apply(
         Stop before anything is changed.
     deleting
         The cells to remove, or `retention_s` to shorten that. Either deletes saved sessions, and so must be named.
+        So must a silent home or disk of a site that is removed, once its data folder is empty or gone.
     over
         Editions to replace, although the file is not an edit of them.
     """
@@ -68,6 +71,7 @@ async def apply_file(
             servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
             answers, known = await _survey(admin, file, servers, found)
             edition = _edit(file, known, answers, deleting, over)
+            await _check_sites(store, fleet, [file.fleet(each) for each in known if each.settings], answers, deleting)
             await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
             if not known and UNKNOWN not in over and await store.read(LINEAGE):
                 why = "no server answers and the record store has no settings, so nothing shows what this would delete"
@@ -125,8 +129,6 @@ def _edit(
             print(f"from edition {before.id}:" if before.id else "from the servers' own fleet files:")
             print(*(list(edits.changes(before.settings, file.shared)) or ["no change"]), sep="\n")
             refusals += edits.objections(old := file.fleet(before), new, working)
-            for name in (each.name for each in old.servers if each.disk_only and not new.server(each.name)):
-                print(f"Stop {name} and empty its data folder, or it could later serve with a home that is restored.")
             if not {*deleting}.issuperset(lost := edits.losses(old, new)):
                 refusals.append(f"this deletes saved sessions. If you mean that, add --deleting {' '.join(lost)}")
     if refusals:
@@ -134,6 +136,19 @@ def _edit(
     if not last:
         print(f"a new fleet of {len(new.servers)} servers and {len(new.cells)} cells")
     return next_edition(file.shared, [Edition({}, file.base), *last])
+
+
+async def _check_sites(store: Store, new: Fleet, old: list[Fleet], answers: Answers, emptied: Collection[str]) -> None:
+    """A cell stops waiting for a site's machine that leaves the fleet. One that is never told could begin a term."""
+    leaving = {each.name for fleet in old for each in fleet.servers if not new.server(each.name)}
+    if not (untold := leaving.difference(answering(answers), emptied)):
+        return
+    cells = [cell for fleet in old for cell in fleet.cells]
+    records = filter(None, (decoded(each.value, Record) for each in await store.look_at([cell.id for cell in cells])))
+    sites = [*(cell.site for cell in cells), *(record.site for record in records)]
+    if names := " ".join(sorted(name for name in untold if any(name in site for site in sites))):
+        why = f"{names} cannot be told to leave its site, and could later serve beside the other servers"
+        raise UserError(f"nothing was applied: {why}. Once its data folder is empty or gone, add --deleting {names}")
 
 
 async def _try_out(admin: AdminClient, servers: list[ServerSettings], edition: Edition, answers: Answers) -> None:
