@@ -238,7 +238,10 @@ class Ledger:
             before = [(each, each.gone, list(each.shown)) for each in self.replies if each.admitted_by == cell]
             if (body := await self.rig.get(status["primary"], f"/cells/{cell}/sessions", 10)) is None:
                 continue
-            rows = map(msgspec.json.decode, body.splitlines())
+            rows = list(map(msgspec.json.decode, body.splitlines()))
+            if not (status.get("missing") or all(row.get("whole", True) for row in rows)):
+                self.counts["reads that a handover cut short"] += 1
+                continue
             stored = {row["session"]: row["tokens"] for row in rows if row.get("whole", True)}
             self._find_texts(texts, stored)
             for each, gone, shown in before:
