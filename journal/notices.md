@@ -72,4 +72,4 @@ A cold burst prefilled 1,700 to 2,000 tokens on the primary. Ten replies of each
 - The first 84 fleets of `chaos --only notices` had seven failures. Four were the checker's (one was replayed to show it): a call that fails may still have published, so the history now has a `posting` event at the first attempt.
   Three changed the notice every 2 s on verifiers that needed the whole 3 s for one. In two, the one caller fell behind, which the checker now allows for. In the third [a cell did not get home](bugs/notices-keep-a-cell-from-home.md).
   For a while `chaos` left 4 s at least, and 141 fleets passed. That only hid the fault, so the 2 s are back.
-- That touching the current notice at each tick was enough. After an edit that shortened `retention_s`, the cell's next second could come first, and expired it at 2 of 50 simulated moments. A reload now touches it.
+- That touching the current notice at each tick was enough. After an edit that shortened `retention_s`, the cell's next second could come first, and expired it at 2 of 50 simulated moments. A shorter retention now counts a second late.

@@ -39,6 +39,8 @@ The other ways were weighed by reasoning, unless a figure is given.
 - **That both machines belong among the record's holders.** Neither could then be drained, and a drained one kept expired text. That was 12 of the first 300 storms.
 - **That somebody always runs an election.** Only those that the record names do, and a record that listed just the disk named nobody who could claim. One storm found it.
 - **That one machine's word was enough to drop a site.** The settings are in the data folder, so a restored home and a disk that had missed the edit served beside the others. A tester found it on real processes.
+  A machine that leaves the fleet while it is silent can still do that, since nothing that either folder holds differs from a power cut. So `apply` refuses it until the operator says that its folder is gone.
+- **That a site's term could age by its own settings.** A home that was restored from before `retention_s` was lengthened, and started while cut off, expired four of four fresh replies on every server. A primary now ages by the longest retention among itself and its followers.
   A disk that was taken out of the fleet cannot be asked, so the manual says to empty it.
 - **That a witness's record is its folder's.** It may be the store's, so two emptied machines and a restored store began a term beside the operator's. One of the two must now have a whole copy.
 - **That a follower which has caught up is in step.** It is not while a doubt's news awaits the store, which for a site's term may be long. Such a primary now begins another term. One storm in 570 found it.

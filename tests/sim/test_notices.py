@@ -110,14 +110,16 @@ def test_the_latest_notice_outlasts_a_fault_even_if_it_repeats_an_earlier_one(fa
 @pytest.mark.parametrize("into_the_second_s", [0.91, 0.93, 0.95, 0.97, 0.99])
 def test_the_notice_outlasts_an_edit_that_shortens_the_retention(into_the_second_s):
     sim = quiet()
-    notice = publish(sim, CLOSED)
+    notice, shorter = publish(sim, CLOSED), replace(sim.fleet, retention_s=15)
+    for machine in (each for each in sim.machines.values() if each is not sim.primary()):  # it hears last
+        machine.node.reload(shorter)
     sim.run_for(20)
     table = sim.primary().node.copies[0].table
     second = table.clock
     while table.clock == second:
         sim.run_for(0.005)
     sim.run_for(into_the_second_s)
-    sim.reload(replace(sim.fleet, retention_s=15))
+    sim.reload(shorter)
     sim.run_for(3)
     assert current(sim) == notice
 

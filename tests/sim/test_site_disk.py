@@ -249,6 +249,20 @@ class Sited(Doubted):
             assert len(leaders(self.sim)) < 2
 
 
+def test_a_home_that_is_restored_with_a_shorter_retention_expires_nothing_early():
+    sim = sited({"count": 1, "reply_tokens": 5, "think_s": 900})
+    sim.run_for(20)
+    heal, settings, sim.fleet = cut(sim), sim.fleet, replace(sim.fleet, retention_s=15)
+    sim.faults.inject_into("kill", [sim.machines[HOME]])()
+    sim.run_for(20)
+    assert leaders(sim) == [HOME] and sim.primary().node.resources.fleet.retention_s == 15
+    assert [len(sim.machines[name].node.copies[0].table) for name in SITE] == [1, 1]
+    sim.reload(settings)
+    heal()
+    sim.settle()
+    sim.conclude()
+
+
 def the_site_begins_a_term_while_another_server_leads():
     history = Sited()
     history.away()

@@ -147,7 +147,7 @@ class Cell:
         cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
         cells = len(others) + self._second_in_line()
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
-        return Condition(healthy, resources.draining, *load, leads, self.context.site)
+        return Condition(healthy, resources.draining, *load, leads, self.context.site, resources.fleet.retention_s)
 
     def _second_in_line(self) -> bool:
         """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""

@@ -136,8 +136,6 @@ class Node:
                 cell.context.candidates, cell.context.site = fleet.candidates(settings), settings.site
                 cell.context.standbys = fleet.standbys + bool(settings.site)
                 cell.announce()
-                if (board := self.board(settings.id)) is not None:
-                    board.renew()
                 for connection in [link for name in fleet.revoked for link in cell.connections.get(name, ())]:
                     self._listener.confirm(connection)
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):

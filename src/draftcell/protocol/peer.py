@@ -196,6 +196,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     cells: Count = 0  # others that it leads, or is about to inherit
     leads: bool = True  # or else it is only a disk
     site: tuple[str, ...] = ()  # of this cell, by its fleet file
+    retention_s: Count = 0  # likewise
 
     @property
     def willing(self) -> bool:

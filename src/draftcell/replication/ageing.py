@@ -30,6 +30,12 @@ class Ageing:
         self._table = primary.table
         self._second_at = context.clock.time()  # when the clocks last moved
         self._second_seq = 0  # the first write that says so
+        self._last_retention_s = 0  # in that second
+
+    @property
+    def _retention_s(self) -> int:
+        """A shorter one counts a second late, so that what must stay has been touched by then."""
+        return max(self._primary.retention_s, self._last_retention_s)
 
     def skip(self, now: float, elapsed_s: float) -> None:
         """The cell was not served in that time."""
@@ -41,12 +47,13 @@ class Ageing:
         if now < self._second_at + 1 or primary.released < self._second_seq:
             return
         self._second_at = max(self._second_at + 1, now - HEARTBEAT_S)
-        ticked = lines.ticked(table.lines, table.line, primary.retention_s)
+        ticked = lines.ticked(table.lines, table.line, self._retention_s)
         if (mark := ticked[table.line][1]) > table.marks.get(table.line, 0):
             primary.occupant.touch_seated(lines.stamp_of(table.line, mark))
         self._take(ticked)
         self._second_seq = primary.seq + 1
         self.close_others()
+        self._last_retention_s = primary.retention_s
 
     def meet(self, theirs: Lines, waits: Waits) -> None:
         """Take another copy's clocks, marks and waits."""
@@ -63,7 +70,7 @@ class Ageing:
 
     def close_others(self) -> None:
         table = self._table
-        if not self.closing and (closed := lines.closing(table.lines, table.clock, self._primary.retention_s)):
+        if not self.closing and (closed := lines.closing(table.lines, table.clock, self._retention_s)):
             self._close(closed)
 
     def expire(self, among: Collection[int], doomed: Callable[[Session], bool]) -> bool:

@@ -109,7 +109,10 @@ class Primary:
 
     @property
     def retention_s(self) -> int:
-        return self._copy.retention_s
+        """The longest of any server that it lists or hears, since an old disk brings its old settings back."""
+        followers = self.in_sync.followers.values()
+        theirs = (each.condition for each in followers if each.catch_up or each.member in self._listed)
+        return max([self._copy.retention_s, *(each.retention_s for each in theirs if each)])
 
     @property
     def seq(self) -> int:

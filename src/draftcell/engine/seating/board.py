@@ -84,11 +84,6 @@ class Board:
             self.current = self._arrivals.pop(0).notice
             arrival.done("")
 
-    def renew(self) -> None:
-        """The retention may have been shortened, and the cell's next second can come before this one's tick."""
-        if self._latest is not None and self._table.get(self._latest.id) is self._latest:
-            self._scheduler.touch(self._latest)
-
     def close(self) -> None:
         self.closed = True
 
