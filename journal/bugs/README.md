@@ -7,17 +7,22 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | open | [the metro of 40 stations](../metro.md) |
+| [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | open | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
+| [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
+| [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
+| [A phone with no drafter loses its request if it moves before admission](notice-is-unknown-after-a-move.md) | open | [designing notices](../notices.md#phones-fetch-it) |
+| [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | open | [simulating `overload-staff`](../staff.md) |
 | [Notices that keep changing keep a cell from its home](notices-keep-a-cell-from-home.md) | open | `chaos`, seed 384 of the fleet `notices` |
-| [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
-| [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
-| [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |
-| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | open | `chaos`, seed 3000060 at e9e9f17 |
+| [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
+| [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
+| [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |
 | [One process admits more riders than it can serve](one-process-admits-too-many.md) | partly fixed | running `hub` with a single worker |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | partly fixed | running `full-heirs` on real processes |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
@@ -34,6 +39,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
+| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |
 | [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |
 | [Acks stop while a new standby catches up](both-standbys-and-the-reserve-lost.md) | fixed | the review of 0.3.0 |
 | [With lending and long prompts, SIGTERM can take over 25 s](slow-drain-with-long-prompts.md) | fixed | [the check of the promises](../promise-checks.md) |

@@ -274,3 +274,17 @@ def test_the_new_model_may_have_a_cache_or_none(before, after):
     switching.switch(sim, replace(new(sim), prefill_token_ms=after))
     assert models_given(sim) == {0: {NEW}, 1: {NEW}, 2: {NEW}}
     assert longest_gap_s(sim, 5) < 2 and not events(sim, "error") and not events(sim, "refuse")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals-in-a-change-of-model.md")
+def test_a_fleet_that_a_restart_would_not_fill_refuses_nobody_in_a_change_of_model():
+    groups = [{"cell": cell, "count": 12, "reply_tokens": [10, 60]} for cell in range(4)]
+    sim = started({"max_batch": 2, "fixed_ms": 100}, groups, servers=4)
+    switching.apply(sim, new(sim))
+    *first, last_but_one, _ = switching.outdated(sim)
+    for machine in first:
+        switching.restart(sim, [machine])
+    since_s = sim.now_s
+    sim.call(last_but_one, last_but_one.node.drain)
+    sim.run_for(8)
+    assert not events(sim, "refuse", since_s)

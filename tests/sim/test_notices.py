@@ -308,3 +308,13 @@ def test_a_cell_returns_to_a_home_whose_notices_keep_changing():
     sim.run_for(3)
     wake()
     sim.settle()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="notice-is-unknown-after-a-move.md")
+def test_a_phone_with_no_drafter_keeps_its_notice_if_it_moves_before_it_is_admitted():
+    sim = fleet(CACHED, {"count": 1, "join_s": 900}, {"cell": 1, "count": 1, "join_s": 900})
+    notice, app = publish(sim, CLOSED), App(sim)
+    app.ask(app.notice())
+    app.handset.station = sim.stations[1]
+    app.phone.move(cell_urls(sim.fleet, 1), 1)
+    assert app.reply() == target(chat(notice)), app.error.code

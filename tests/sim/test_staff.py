@@ -1,5 +1,6 @@
 """Staff have seats kept for them, and are prefilled first."""
 
+import pytest
 from simulated import events, fleet
 
 from draftcell.lab.report.report import assess
@@ -37,3 +38,10 @@ def test_staff_pass_a_crowd_that_waits_for_its_prefill():
     sim = fleet(CACHED, crowd, {"count": 2, "staff": True, "prompt_bytes": 2000, "join_s": [4, 5], "questions": 1})
     report = judged(sim, 25)
     assert report.first_token_s.p50 > 4 and report.staff_first_token_s.max < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="first-of-the-staff-is-refused.md")
+def test_the_first_of_the_staff_to_reach_a_full_cell_is_never_refused():
+    sim = fleet(SLOW, {"count": 80, "reply_tokens": 1000}, {"count": 1, "staff": True, "join_s": 6, **BRIEF})
+    sim.run_for(8)
+    assert not [row for row in events(sim, "refuse") if row["phone"] == 80]

@@ -1,0 +1,22 @@
+# An ordinary server that inherits a hub's cells is late
+
+State: partly fixed
+
+Found by: [the metro of 40 stations](../metro.md)
+
+## How it showed
+
+A hub of three cells was killed, and every rider resumed within 3.3 s. Then 777 waits passed 2 s. Riders of its cells waited up to 5.4 s for 25 s, and those of four other cells up to 2.7 s.
+
+## What caused it
+
+Two cells of 755 riders went to one server of two cores, though another standby was free. Riders that are inherited cannot be refused, so its process fell far behind.
+
+## The fix, and what is left
+
+A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md). The metro has not been run since.
+A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s.
+
+## The tests
+
+`test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` in `tests/sim/test_hub.py`. No test shows what is left.
