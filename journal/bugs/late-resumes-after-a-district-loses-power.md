@@ -15,4 +15,4 @@ One candidate was dead, so both cells needed a server whose host withheld 40% of
 
 ## The test
 
-None. The simulator starts a process at once, and resumes `district-power-cut` in 2.1 s.
+None. The simulator resumes `district-power-cut` in 2.1 s.
