@@ -52,3 +52,7 @@ No phone is refused for its account in `assistant`, `crowd-asks`, `train-arrives
 
 A phone that dials with old prefixes is sent them at once, since the protocol promises them before the first status. With 800 new phones and 250 kB, riders waited 0.21 s.
 A helper still tokenises a warm text on its loop. The account bounds how often, and not how long.
+
+## Grammars
+
+A grammar's time beyond 1 ms a token is paid from a further 5% of the server's time. That debt delays only the phone's next request.

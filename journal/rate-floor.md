@@ -56,3 +56,7 @@ and cost 6 to 9%. The plans' matches are now scaled to those that turns have rea
 
 With `admit_to_floor`, the first version counted seats from the plans. In a test's small cell it seated 99 in a burst, of whom 70 could have had the floor, and they got 3.7 tokens/s.
 A seat cannot be taken back. It now starts from bare turns and counts only the tokens that turns have given, which seated 67 at 4.9.
+
+## The default in 0.5.0
+
+The floor is 6 tokens/s where the mean rate of all who share the cell's verifiers is 8.5 or more. Under a mean of 7.5 it is 2, or up to 5 where that costs under 1% of the goodput.

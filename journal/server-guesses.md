@@ -118,3 +118,7 @@ for 4% and 10% of the time, which is most of their gap to the simulator.
 - One variant lost a tenth of its goodput even with no suggestions. A tree with only dead branches passed its shape to the kernel without its tokens, so later drafts in that batch
   got wrong parents. The main line had the same fault, more rarely (7a4b116). The figures in the controller's table were taken before that fix, and the suggestions' after it.
 - With three lenders, goodput reached 31,000 tokens/s and then fell to 10,400. Lenders kept each text for 20 s in a table of 3,600, and these replies are short. The oldest now gives way, and it holds 34,000.
+
+## How much is searched
+
+The server searches the last 4,096 characters of a prompt, and at least the last 1,024 tokens of a session.
