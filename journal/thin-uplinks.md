@@ -48,3 +48,15 @@ were 3 to 14. Those that were traced after a loss of links had been admitted in 
 
 A phone can feign a weak channel, and so take seats from others. It is counted as twelve phones at most. So a phone that truly needs more than that may be short of its
 share in a full cell.
+
+## The share of a weak phone
+
+A phone that has lost every link must open one and resume within 3 s. That takes 356 bytes, or 900 with TLS and a token. So its share is at least
+
+    bytes / (3 s × the uplink's bytes a second × its channel)
+
+Its *channel* is the part of the nominal rate that its signal gives. That is taken as 0.25 until one of its messages has been timed, in its first 3 s. On 40 Mbit/s, 0.1% is
+enough down to a channel of 0.024, or 0.06 with TLS. In a full cell no phone is given over twelve equal shares, because weakness can be feigned.
+
+A cell seats only as many phones as those shares fit. Below 3.8 Mbit/s, or 9.6 with TLS, it also keeps 8% free for phones that prove weaker.
+Behind the bench's shaper, a first link opens only if the uplink times the channel is over 0.017 Mbit/s.
