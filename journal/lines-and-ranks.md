@@ -16,7 +16,7 @@ About one seed in ten of `chaos --only restores` failed on that design. It is at
 
 ## What was chosen
 
-[The architecture](../docs/architecture.md#saved-state) has the rules. Seconds of two histories are never compared, so nothing has to be moved. The options below were weighed by reasoning, and only the chosen ones were built.
+The rules are [below](#the-rules-in-short). Seconds of two histories are never compared, so nothing has to be moved. The options below were weighed by reasoning, and only the chosen ones were built.
 
 | Question | Chosen | The other way, and why not |
 | --- | --- | --- |
@@ -59,9 +59,16 @@ The standby's merge has a short path for a piece that follows on, which pays for
 
 `tests/sim/test_scripted_histories.py` runs the model's histories on the real code. Eighteen rules were broken one at a time, and tests caught sixteen. Each of the other two has a second guard: the order of a catch-up's pages, and the test for an erasure as a move arrives.
 
+## The rules in short
+
+**Ranks.** A session's id is a hash of its owner and its request, and it records [its engine](../docs/models.md#a-session-belongs-to-one-engine) (`engine/engines.py`). Each time that a primary takes that request, the session gets a higher **rank**, from the epoch and, after a recovery, the date. Of two copies the higher rank wins, and then the longer text. An unfinished winner keeps any further tokens of a loser that matches it.
+`status` reports copies whose texts differ.
+
+**Erasure** (`sessions/erasures.py`). An erasure is an owner's hash and a random id. The record store and every server keep the whole set, which only grows. A session names the erasures of its owner that were known when it was made, and is dropped wherever another is known.
+
 ## The rules of expiry
 
-**Expiry** (`sessions/lines.py`). Old disks cannot know how much time has passed, so the seconds of two histories are never compared.
+Old disks cannot know how much time has passed, so the seconds of two histories are never compared.
 
 1. Each founding or recovery begins a **line**, with a random id and a clock at 0. Takeovers continue it. A session is **stamped** with the line and second in which it was last served.
 2. For each second of confirmed service, the primary adds 1 to every line's clock. Each line's **mark** follows `retention_s` behind, and expires the sessions before it. Copies merge clocks and marks by taking the larger.
