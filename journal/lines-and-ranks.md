@@ -78,3 +78,8 @@ Old disks cannot know how much time has passed, so the seconds of two histories 
 ## Removed cells
 
 A copy that is dropped with a removed cell leaves a note of the last write that it had (`cell/removals.py`). If a census finds no copy that got as far, the sessions that are left may be short, so they expire. They also expire if all but one of the record's servers have a note, and a primary that meets a note of its own epoch stands down.
+
+## When text outlasts its retention
+
+Restoring every disk looks just like a power cut, and sleeping through a cell's removal looks just like a pause. A session's retention also restarts if its copies from before and after one recovery meet after another.
+In a cell in doubt, the missing server's copy of a reply whose phone went on asking can bring it back after it had expired elsewhere.
