@@ -97,3 +97,13 @@ def test_standbys_that_all_fall_silent_cost_riders_well_under_the_promised_wait(
         sim.faults.inject(kind, sim.machines[name])
     sim.run_for(3)
     assert 0 < longest_gap_s(sim, lost_s) < 1.3
+
+
+def test_a_dead_server_beyond_the_silent_standbys_costs_riders_no_more():
+    sim = wavering({"count": 12, "reply_tokens": 3000}, servers=7, station_round_trip_ms=20)
+    sim.run_for(5)
+    lost_s = sim.now_s
+    for name in "s1", "s2", "s3", "s4":
+        sim.faults.inject("power_loss", sim.machines[name])
+    sim.run_for(3)
+    assert 0 < longest_gap_s(sim, lost_s) < 1.3

@@ -55,8 +55,11 @@ class InSyncSet:
                 follow(name)
         self._answering = []
         leaving: list[Follower] = []
+        most = context.standbys + RESERVES
         for name in context.candidates:
-            wanted = len(self._answering) < context.standbys + RESERVES or self.all_silent(self._answering, now)
+            # Neighbours fail together, so once the first are all silent, none that has yet to answer is waited for.
+            first, more = self._answering[:most], self._answering[most:]
+            wanted = len(first) < most or self.all_silent([*first, *(f for f in more if f.stage != Stage.CALLING)], now)
             if name != context.me.name and wanted:
                 follower = follow(name)
                 patience_s = ABSENT_S + context.longest_round_trip_s([name])
