@@ -113,6 +113,11 @@ class Cell:
     def _notice(self) -> str:
         return self.service.session_manager.board.current.version if self.service and self.serving else ""
 
+    def dark(self, before: peer.Record) -> bool:
+        """It has had a recovery since that record, or counts on this server and has no primary that it hears."""
+        role, record = self.replica.role, self.replica.record or before
+        return record.dated > before.dated or not (isinstance(role, Primary) or self.replica.spare or not role.lost)
+
     def taking(self, missed: Member | None) -> bool:
         """It leads the cell or soon will: its primary is going silent, and any other standby is `missed`."""
         election, silence, record = self.replica.election, self.context.silence, self.replica.record

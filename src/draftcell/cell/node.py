@@ -39,7 +39,7 @@ from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.greeting import VERSION, Greeting
 from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Rank, Warm
-from draftcell.protocol.limits import SEAT_KEPT_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
 from draftcell.protocol.workers import ONE, Workers
@@ -115,7 +115,8 @@ class Node:
         self.accept_phone = self._listener.accept
         self.accept_peer = partial(Inbound, self._peers)
         self.reload(fleet)
-        self._ticked_at = clock.time()
+        self._found = {number: cell.context.copy.record for number, cell in self.cells.items()}  # on its disk
+        self._ticked_at = self._started_at = clock.time()
         clock.call_at(self._ticked_at, self._tick)
 
     def reload(self, fleet: Fleet) -> None:
@@ -269,6 +270,7 @@ class Node:
             added_with=partial(self._former.added_with, settings.id),
             servers=lambda: [server.name for server in self.resources.fleet.servers],
             emptied=lambda: self._emptied,
+            yields=partial(self._yields, settings.id),
         )
         context.stored = self._stored.setdefault(settings.id, context.stored)
         cell: Cell = Cell(settings, context, self.resources, self.cells)
@@ -352,7 +354,16 @@ class Node:
         else:
             self._peers.send(name, message)
 
-    def _may_help(self) -> bool:
+    def _yields(self, cell: int) -> bool:
+        """Riders are waiting for the cells that a power cut left dark, so others do without this server a while."""
+        if self._clock.time() > self._started_at + PROMISED_RESUME_S:
+            return False
+        dark = [number for number, each in self.cells.items() if (was := self._found.get(number)) and each.dark(was)]
+        return bool(dark) and cell not in dark
+
+    def _may_help(self, cell: int) -> bool:
+        if self._found.get(cell) and self._yields(cell):  # one that it had no copy of may be dark too
+            return False
         stalls, runner, absent = self.resources.stalls, self.resources.loop.runner, self.resources.model.absent
         return runner.may_help(self._clock.time(), stalls.woke_at) and not (stalls.stalling or absent)
 
@@ -367,13 +378,14 @@ class Node:
         if self._stopped or not self._is_me(self.me.name, message.cell):
             return  # it must not say that the server lacks a cell that another worker has
         if isinstance(message, Need):
-            if (resources.prefill.needed or (resources.fleet.lend and not resources.draining)) and self._may_help():
+            lends = resources.prefill.needed or (resources.fleet.lend and not resources.draining)
+            if lends and self._may_help(message.cell):
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, Borrow):
             self.lender.borrowed(sender.name, message, None if resources.fleet.lend else self._own(message.cell))
             resources.loop.wake()
         elif isinstance(message, Warm):
-            stock = self.lender.stock(message, resources.checked(), self._may_help(), resources.draining)
+            stock = self.lender.stock(message, resources.checked(), self._may_help(message.cell), resources.draining)
             stock.starting = resources.starting()
             self._send(sender.name, stock)
             resources.loop.wake()

@@ -226,6 +226,7 @@ class Lead(Step):
     record: Record
     deaf: bool  # the primary hears no standby that it can use, so this is no sign that the cell is served
     needed: bool  # the primary cannot go on without this server's copy
+    unhurried: bool  # it has all of its standbys in step, and this server is none of them
 
 
 class Join(Step):

@@ -33,6 +33,7 @@ class Context:
     added_with: Callable[[], tuple[str, ...]] = tuple  # see `Witness`
     servers: Callable[[], list[str]] = list  # of the whole fleet
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
+    yields: Callable[[], bool] = bool  # to another cell, which this server is bringing back from a power cut
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
     barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
     silence: Silence = field(default_factory=Silence)

@@ -70,7 +70,7 @@ class Standby:
         if (stalled_s > peer.STALLED_S and self._needed) or self._context.emptied():
             self._give(sender, message, attempt)
             return
-        if stalled_s > GIVE_UP_S:
+        if stalled_s > GIVE_UP_S or (isinstance(message, peer.Lead) and message.unhurried and self._context.yields()):
             return
         if isinstance(message, peer.Lead):
             if attempt > self._following:

@@ -126,11 +126,14 @@ class Streams:
                 if not follower.sync:
                     follower.sync = self._syncs = self._syncs + 1
                 follower.call_at = now + HEARTBEAT_S
-                context.send(
-                    name, peer.Lead(context.cell, self._primary.epoch, follower.sync, record, deaf, name in to_merge)
-                )
+                urgency = name in to_merge, name not in (*to_merge, *record.names) and self._backed(record, now)
+                context.send(name, peer.Lead(context.cell, self._primary.epoch, follower.sync, record, deaf, *urgency))
                 if not self.seq and follower.lost_at is None:
                     self._begin_catch_up(follower, now)
+
+    def _backed(self, record: Record, now: float) -> bool:
+        listed = filter(None, map(self._in_sync.of, record.standbys))
+        return sum(each.confirming and now < each.heard_at + LATE_S for each in listed) >= self._context.standbys
 
     def restart_catch_ups(self, now: float) -> None:
         for follower in self._in_sync.followers.values():
