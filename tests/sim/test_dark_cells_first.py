@@ -1,6 +1,6 @@
 """A server that is back from a power cut sees to the cells that it left dark before those that can do without it."""
 
-from simulated import longest_gap_s, running
+from simulated import events, fleet, longest_gap_s, running
 
 
 def district_comes_back(*names):
@@ -32,3 +32,20 @@ def test_a_cell_that_needs_a_standby_has_it_at_once():
         sim.faults.inject("power_loss", sim.machines[name])
     sim.run_for(2.5)
     assert sim.record(7).names == ["s7", "s0"] and 0 < longest_gap_s(sim, lost_s) < 1.3
+
+
+def test_a_home_prefills_its_running_replies_while_its_recovery_waits_for_other_servers():
+    verifier = {"max_batch": 16, "fixed_ms": 16, "prefill_token_ms": 0.5, "cache_tokens": 50_000}
+    sim = fleet(verifier, {"count": 8, "reply_tokens": 1000}, servers=3)
+    sim.run_for(6)
+    for machine in sim.machines.values():
+        sim.faults.kill(machine)
+    sim.machines["s0"].start(sim.fleet)
+    sim.run_for(3)
+    for name in "s1", "s2":
+        sim.machines[name].start(sim.fleet)
+    sim.run_until(sim.serving, 2, "the dark cell")
+    since_s = sim.now_s
+    sim.run_for(0.3)
+    assert len({row["phone"] for row in events(sim, "ack", since_s) if row["tokens"]}) == 8
+    sim.conclude(waits_from_s=sim.now_s)

@@ -49,6 +49,7 @@ from draftcell.replication.standby import Standby
 from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owners
+from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
@@ -116,6 +117,7 @@ class Node:
         self.accept_peer = partial(Inbound, self._peers)
         self.reload(fleet)
         self._found = {number: cell.context.copy.record for number, cell in self.cells.items()}  # on its disk
+        self._recalled = not prefill.needed
         self._ticked_at = self._started_at = clock.time()
         clock.call_at(self._ticked_at, self._tick)
 
@@ -304,6 +306,8 @@ class Node:
             if cell.context.former() and not cell.replica.spare:
                 self._former.served(cell.settings.id, cell.context.copy.table.clock, self.resources.fleet.retention_s)
         self.resources.verifier.read_ahead(self._running_elsewhere())
+        if not self._recalled and self.resources.loop.runner.measured:
+            self._recall(now)
         self.resources.prefill.tick(now)
         self.lender.texts.tick(now)
         self._reminders.tick(now)
@@ -312,6 +316,12 @@ class Node:
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)
         self.copies.tick(now, self.resources.fleet.retention_s)
+
+    def _recall(self, now: float) -> None:
+        self._recalled = True
+        for number, cell in self.cells.items():
+            if (was := self._found.get(number)) and was.primary.name == self.me.name and cell.dark(was):
+                self.lender.texts.recall(number, () if cell.serving else _running(cell), now)
 
     def _measure(self, now: float, next_at: float) -> None:
         stalls, cost = self.resources.stalls, self.resources.cost
@@ -332,11 +342,7 @@ class Node:
         """The replies under way in the cells that this server may have to take over, and would keep seats for."""
         for cell in self.cells.values():
             if cell.service is None:
-                table = cell.context.copy.table
-                running = (each for each in table.sessions.values() if not each.finish)
-                yield from (
-                    (each.id, each.head.request) for each in running if table.age_s(each.touched) <= SEAT_KEPT_S
-                )
+                yield from ((each.id, each.head.request) for each in _running(cell))
 
     def _calm(self, now: float) -> bool:
         resources, loop = self.resources, self.resources.loop
@@ -422,3 +428,8 @@ class Node:
             for cell in self.cells.values():
                 if self._peers.process(name := server_of(process), cell.settings.id) == process:
                     cell.peer_lost(name)
+
+
+def _running(cell: Cell) -> Iterator[Session]:
+    table = cell.context.copy.table
+    return (each for each in table.sessions.values() if not each.finish and table.age_s(each.touched) <= SEAT_KEPT_S)

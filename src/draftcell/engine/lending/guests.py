@@ -1,7 +1,7 @@
 """The text that a server keeps for other servers' cells, to check it for them or to have it warm."""
 
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 
 from draftcell.engine.prefill.state import Prefill
@@ -9,8 +9,9 @@ from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import Verdict
 from draftcell.protocol.lending import Excerpt, Rank, Warm
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, STATUS_EVERY_S
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.running_hash import hash_at, hash_of
-from draftcell.sessions.session import TOKEN_BYTES
+from draftcell.sessions.session import TOKEN_BYTES, Session
 
 KEPT_SWEEPS = 20  # with no poll and no loan. They are counted, since a pause or a jump of the clock says nothing.
 LIVE_S = 3.0  # after a turn that only this verifier could give, or a last one, which a new primary may ask for again
@@ -106,6 +107,13 @@ class GuestTexts:
         if (kept := self.extend(cell, excerpt, now)) is not None:
             self._queue.remove(kept)
             kept.rank = Rank.NEEDED
+
+    def recall(self, cell: int, sessions: Iterable[Session], now: float) -> None:
+        """A power cut has ended this server's term. Its verifier is idle until the cell is recovered, so it starts."""
+        for each in (each for each in sessions if each.tokens and each.engine == self._prefill.engine):
+            whole = each.tokens.tobytes(), hash_of(each.tokens), owner(each.head.phone)
+            if (text := self.extend(cell, Excerpt(each.id, each.head.request, 0, *whole), now)) is not None:
+                self._queue.add(text, Rank.SPARE, now)
 
     def forget(self, cell: int, session: bytes, now: float) -> None:
         self._finished.pop((cell, session), None)
