@@ -5,13 +5,10 @@ from collections.abc import Mapping
 from hashlib import sha256
 from pathlib import Path
 
-from draftcell.errors import UserError
 from draftcell.models.load import PLUGIN, STAND_IN
 from draftcell.protocol.phone import DENIED, File, Found
 from draftcell.settings import CellSettings, Fleet, ModelSettings, cell_urls
-from draftcell.textfile import LFS_POINTER, NOT_FETCHED
 
-MOST_FILE_BYTES = 512 << 20
 MOST_BETTER = 3
 
 
@@ -67,17 +64,3 @@ def _shown(model: str) -> str:
     if model.startswith(PLUGIN):
         return PLUGIN + model.split(":")[1]
     return Path(model).name if model.startswith(("/", ".")) else model
-
-
-def check_file(path: Path, whole: bool = False) -> bytes:
-    """The start of a file that may be published, or all of it."""
-    try:
-        if not (path.is_file() and 0 < path.stat().st_size <= MOST_FILE_BYTES):
-            raise UserError(f"publish: {path} must be a file of 1 byte to {MOST_FILE_BYTES >> 20} MiB")
-        with path.open("rb") as file:
-            data = file.read(-1 if whole else len(LFS_POINTER))
-    except OSError as error:
-        raise UserError(f"publish: {path}: cannot read the file: {error.strerror}") from None
-    if data.startswith(LFS_POINTER.encode()):
-        raise UserError(f"publish: {path}: {NOT_FETCHED}")
-    return data

@@ -8,7 +8,7 @@ from draftcell.net.credentials import is_loopback
 from draftcell.net.security import Security
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.server.corpus import glance
-from draftcell.server.directory import check_file
+from draftcell.server.front.downloads import check_file
 from draftcell.server.front.wire import Options
 from draftcell.server.provider import Provider
 from draftcell.settings import Fleet, ServerSettings, check_addresses

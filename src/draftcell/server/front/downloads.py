@@ -15,9 +15,11 @@ from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
 
+from draftcell.errors import UserError
 from draftcell.protocol.phone import File
-from draftcell.server.directory import check_file
+from draftcell.textfile import LFS_POINTER, NOT_FETCHED
 
+MOST_FILE_BYTES = 512 << 20
 # The HTTP library would slow the front's start, which phones wait for after a power cut.
 REQUEST_LINE = re.compile(rb"(GET|HEAD) \S*[?&]file=(\w*)")
 TAKES_GZIP = re.compile(rb"\naccept-encoding:.*gzip", re.IGNORECASE)
@@ -37,6 +39,20 @@ class Held(NamedTuple):
     file: File
     plain: bytes
     zipped: bytes | None
+
+
+def check_file(path: Path, whole: bool = False) -> bytes:
+    """The start of a file that may be published, or all of it."""
+    try:
+        if not (path.is_file() and 0 < path.stat().st_size <= MOST_FILE_BYTES):
+            raise UserError(f"publish: {path} must be a file of 1 byte to {MOST_FILE_BYTES >> 20} MiB")
+        with path.open("rb") as file:
+            data = file.read(-1 if whole else len(LFS_POINTER))
+    except OSError as error:
+        raise UserError(f"publish: {path}: cannot read the file: {error.strerror}") from None
+    if data.startswith(LFS_POINTER.encode()):
+        raise UserError(f"publish: {path}: {NOT_FETCHED}")
+    return data
 
 
 def hold(name: str, source: Path | bytes) -> Held:
