@@ -416,3 +416,8 @@ The 3.2 s is for riders who moved just then; the others took 1.6 s. [The journal
 
 That verifier pays for each token that it checks, so it is overloaded whatever the policy. `flow` gains by favouring the phones that draft well, and holds the rest near
 [the rate floor](../docs/scheduling.md#how-flow-decides).
+
+## The server's guesses on recorded text, in 0.3.0
+
+On real processes, they raised the median goodput of `ranked` from 7,429 to 10,249, and of `ranked-token-cost` from 3,759 to 4,299. Each first figure is from an earlier commit and other seeds.
+In one simulated run of `ranked` (`benchmarks/guesses.py`), corpora of 10, 100 and 1,000 replies added 10%, 19% and 31%.
