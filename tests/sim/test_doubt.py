@@ -281,7 +281,8 @@ def test_a_standby_that_died_while_the_store_was_down_is_replaced_with_no_operat
     sim.faults.inject("kill", sim.machines["s1"])
     sim.run_for(3)
     mend()
-    sim.run_until(lambda: sim.whole() and "s1" not in sim.record(0).names, 3, "new standbys")
+    sim.run_for(3)  # to list new standbys, and for them to see the record change, which takes up to 0.5 s more
+    assert sim.whole() and "s1" not in sim.record(0).names
     sim.faults.inject("kill")
     assert flowing(sim) == EVERYONE
 
