@@ -147,3 +147,10 @@ A server tries a request again after a minute, so its session can be resumed. If
 - Servers that hold text under different hashes refuse each other, since neither could go on with the other's replies.
 - An engine that comes back from a restart with other replies stops its server.
 - To move a whole fleet to an engine, accelerator or driver that gives other replies, give the plug-in a new `fingerprint`, since it is then another model.
+
+## The limits on an engine's process
+
+- An engine that crashes or hangs is restarted, and other phones wait unless a standby takes over. A batch has hung after three times `patience_s` plus twice the longest batch so far, or 60 s for a process's first.
+- The server stops if a harmless request fails in a new process, or a restart takes 60 s more than twice the first start.
+
+An engine's workers are killed when it or the server ends. To be found, each must keep its process group or the variable `DRAFTCELL_ENGINE_RUN`.
