@@ -51,6 +51,4 @@ In `tests/sim/test_odd_engines.py`: `test_a_failover_in_an_upgrade_waits_for_no_
 [Servers of two releases never serve together](../one-release-at-a-time.md), and the code and tests for a mixed fleet are gone.
 There is no failover in mid-upgrade, and no engine waits for a dead server. Text with no hash is still checked, once, as part of the restart. `test_an_upgrade_waits_for_no_dead_servers_engine` shows that.
 
-## Since 0.5.0
-
 The code and the tests named here are gone, since [a session belongs to one engine](../engines.md). `tests/sim/test_engines.py`, `tests/released/test_adoption.py` and `tests/ops/test_lineage.py` check that no reply mixes two.

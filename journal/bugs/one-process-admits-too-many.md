@@ -1,6 +1,6 @@
 # One process admits more riders than it can serve
 
-State: partly fixed
+State: fixed
 
 Found by: running `hub` with a single worker
 
@@ -15,7 +15,7 @@ In two of the runs it also refused sessions that it had admitted. The load gener
 
 ## The fix
 
-[Seats now follow the rate of turns that the process is measured to give](../cpu-in-admission.md). What is left is [the quickest rushes](hub-on-two-cores.md).
+[Seats now follow the rate of turns that the process is measured to give](../cpu-in-admission.md). [The quickest rushes](hub-on-two-cores.md) have a page of their own.
 
 ## The tests
 
