@@ -1,0 +1,90 @@
+# Cheaper turns, ticks and writes
+
+## The problem
+
+The goals were 25 µs of CPU a token on `rush-hour`, 40 on `hub`, 28,000 tokens/s on `strong-station`, and a fifth of a core for a quiet station. [Two earlier rounds](primary-cpu.md) had looked at one busy cell with no cache.
+A metro is mostly the opposite: small cells with caches, whose servers each follow three other cells and lend to their neighbours. **None of the goals was shown to be met.** The changes here took a few percent each.
+
+## Where the time goes
+
+`py-spy`, in percent of the main process, on a shared 32-core Xeon virtual machine with a load average of about 60. *Quiet* is the first five stations of `network`. *Metro* is five stations of 60 to 450 phones, with
+batches of 64 and caches, and was profiled after the first changes.
+
+| | `rush-hour` | `strong-station` | Quiet | Metro |
+| --- | --- | --- | --- | --- |
+| Part of a core: main process, front, writer | 24, 10, 1.3 | 96, 22, 2 | 19, 4.4, 2.4 | 35, 7, 3 |
+| Reading phones | 22 | 12 | 4 | 10 |
+| Planning a batch | 9 | 15 | 9 | 8 |
+| Committing, and writing acks | 18 | 20 | 3 | 8 |
+| The stand-in verifier | 6 | 12 | 2 | 4 |
+| Its own writes | 8 | 6 | 4 | 6 |
+| Merging other cells' writes | | | 10 | 14 |
+| Ticks, with the pool's reviews | 13 | 13 | 30 | 15 |
+
+No line of any profile has over 5%. The quiet and the metro station follow almost the same cost for each write, though one has three times the pieces: about 0.6 ms on each follower. With the writers, the
+primary and its front, a small write costs as much as some 35 turns. So on small stations it is the number of ticks and writes that counts, and not the turns.
+
+## The roofline
+
+At 6,200 tokens/s, 25 µs a token is 15.5% of a core. On that machine, these parts of it are out of the server's Python:
+
+| | Part of a core |
+| --- | --- |
+| The kernel, in the front: 2,100 acks and 2,900 drafts a second | 4.8% |
+| The kernel, in the main process; the writer | 1.2%; 1.3% |
+| The stand-in's hashing | 1.5% |
+| Left for all else | 6.7%, where it takes 26.6% |
+
+So that goal needs the whole turn, the front's too, to be four times as cheap. Only a native turn, on flat memory, could be. The cost is as much in cold caches as in bytecodes: a fixed piece of Python took 520 µs in a loop,
+720 after a nap of 1 ms, and 850 to 880 after 30 ms.
+
+## What was weighed and not built
+
+| Design | Why not |
+| --- | --- |
+| Columns in NumPy | A call takes a few µs when cold, and a bid needs dozens. That should win at 256 turns a batch, but lose at 16, and for the loans of a few turns that fill a metro. This is an estimate. |
+| Kernels in numba or C for drafts, bids, acks and frames | Those leaves add up to 22% of a hub's worker, or 14% of the hub. The rest touches seats, sessions, links and accounts, which would all have to move too. Every install would need a compiler or numba. |
+| Standbys that save pieces unread, and merge them later | Decoding, merging and encoding are 12% of a metro server, and perhaps two thirds of that would go. But a confirmation would no longer show that the piece joined on. |
+| Spacing all writes | A metro station's riders have a turn each 150 ms, so the delay would come out of their drafting time. |
+| Huge pages | The fixed piece of Python did not move, and a walk over scattered objects gained under 10% after a nap. |
+| Ticks of 0.1 s on a server with no phones | It would save little that matters, and a standby would take the longer gaps for a lossy link. |
+
+## What was changed
+
+| Change | What it does |
+| --- | --- |
+| Calm ticks (e4a02030, 2c7a6114) | Only a busy server with no cache ticked every 40 ms, and none in a fleet of over four, since a spare's election never ends. Now any calm server does. Heartbeats go out ten times a second, and not at each tick. |
+| Spaced writes (05e3c545, 111ced13) | A write of under 48 pieces comes no sooner after the last than an eighth of the riders' usual wait, or 60 ms. One with a late turn, or before a handover, waits for nothing. |
+| The cache's account (aebcffeb) | It copied each reply four times a turn, to see whether the cached text was the same. It now compares the last turn's tokens. |
+| The stand-in's cache (591a3daa) | It cut each request into parts at every turn. Its checks are the same. |
+| The outbox (59c54391), and cancelled timers (59bc18e9) | No table of links for each ack, and no wake-up for a timer that was cancelled |
+| The front's naps (640438c9) | They last 10 ms and not 4, and begin whenever the server is away, also in a cell that borrows. |
+| The reserve (901d1eaa) | While all is calm it is sent several writes as one, about ten times a second. A slow link could do the same, so no rule of safety changed. |
+| Trims (5ffb02ad, 1085ae5b, 9e077174) | Short ways for writes, frames and slices; no NumPy for single flags; one review a second for an empty cell |
+
+The changes to the cache's account, the stand-in and the outbox, and the first two trims, left the history of a small `strong-station` the same, byte for byte.
+
+In the simulator, on the quiet stations for 45 s:
+
+| | Ticks | Writes | Tokens/s, by seed | Longest wait, s | First token at p99, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 11,425 | 5,044 to 5,112 | 2,823; 2,868; 2,797 | 0.97 to 0.99 | 1.00 to 1.06 |
+| Calm ticks | 6,335 | 4,840 | 2,766 | 0.98 | 1.03 |
+| And spaced writes, before their smoothing | 6,336 | 3,410 to 3,521 | 2,798; 2,880; 2,794 | 1.03 to 1.04 | 1.07 to 1.09 |
+
+A first form of the calm ticks took a helper for idle while it prefilled newcomers' texts. In one test, 44 riders were then admitted where 53 had been. With that mended, ten seeds of it admitted 332 in all, against 356 with neither change.
+
+## On real processes
+
+RUNS
+
+## Python 3.14
+
+The pinned libraries all install. About 2,300 tests ran under conda-forge's 3.14.8, but few of the simulator's, and none with real models. One fault was the server's: that build's `socket` has no `TCP_NOTSENT_LOWAT`, so every download failed (1c62ab0c).
+It has no `os.memfd_create` either, which a real model's grammars use. That is not mended.
+
+## What is left
+
+- An idle server with a cache, in a fleet of nine on etcd, took 9.5% of a core on the Xeon. Of that, 44% was ticks, with 18% for reviews that are now four times as rare, and 20% was heartbeats and polls. It was not measured again.
+- The pool's review is 12% of a quiet station. It runs four times a second, however little has changed.
+- A standby works out its `Condition` for every confirmation, which is 2% to 4%.
