@@ -76,7 +76,21 @@ A first form of the calm ticks took a helper for idle while it prefilled newcome
 
 ## On real processes
 
-RUNS
+Versions ran side by side for about 30 s on a 32-core AMD EPYC virtual machine, each with its crowd on cores of its own. Each row includes those above it. CPU is of all the server's processes, after the warm-up.
+**I packed too many in.** The crowds were short of CPU, so the levels are poor, and only neighbours in a column can be compared. A fault in my script lost the second and third runs of the last two columns.
+
+| | A hub of three cells on 8 cores: µs a token | Its standby, % of a core | `rush-hour` on 3 cores: µs a token | `strong-station` on 5 cores: tokens/s |
+| --- | --- | --- | --- | --- |
+| Before (f8ae5bd6) | 56.4; 65.1; 57.4 | 52.5; 55.5; 51.5 | 59.4 | 13,168 |
+| Ticks, spacing and both caches (591a3daa) | | | | 14,287 |
+| The outbox, naps and timers (59bc18e9) | | | 55.5 | |
+| The reserve, and the first two trims | 54.3; 62.6; 55.6 | 47.3; 51.2; 46.5 | 55.9 | 14,604 |
+| Under Python 3.14 | 51.8; 58.9; 52.2 | 46.2; 49.7; 46.3 | 52.7 | 15,814 |
+
+All of those kept every promise. `rush-hour` gave 6,165 to 6,185 tokens/s, and the hub 25,618 to 27,238.
+
+The quiet stations had two cores for five servers and their crowds, and the metro's had four. Both were overloaded in every version: goodput was from a quarter to three quarters of the usual, and most of the quiet runs had
+late waits. So they say nothing of what the ticks, the spacing or the reserve gain alone. On eight cores of the Xeon, in one run each, a quiet server's processes went from 26% of a core to 22%, with the changes up to the outbox.
 
 ## Python 3.14
 
