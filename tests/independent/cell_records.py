@@ -36,13 +36,13 @@ class EtcdRecords:
 
     async def primaries(self):
         """Used only to aim faults."""
-        values = {b64decode(pair["key"]).decode(): b64decode(pair["value"]) for pair in await self.copy()}
+        values = {b64decode(pair["key"]).decode(): b64decode(pair.get("value", "")) for pair in await self.copy()}
         cells = {key.rpartition("/")[2]: value for key, value in values.items() if "/cells/" in key}
         return {int(cell): json.loads(value)["primary"][0] for cell, value in cells.items()}
 
     async def restore(self, copy):
         for pair in copy:
-            await self._call("put", {"key": pair["key"], "value": pair["value"]})
+            await self._call("put", {"key": pair["key"], "value": pair.get("value", "")})
 
     async def delete(self):
         await self._call("deleterange", EVERY_KEY)
