@@ -115,6 +115,7 @@ class Ailments(Combinations):
 
     async def stall_every_disk(self):
         """No token may be acknowledged meanwhile. The power may then go, with the writes still waiting."""
+        await self.all_started()  # or one would have no writer to stop yet
         writers = [writer for server in self.fleet.servers for writer in server.writers()]
         with self.fault("stall_disks", self.everyone, stops=True):
             signal_all(writers, signal.SIGSTOP)

@@ -48,11 +48,14 @@ class Combinations(Faults):
     async def leader(self):
         return (await self.fleet.members()).get(self.cell, [None])[0]
 
-    async def command(self, *words):
-        """It waits for a server that is still starting, as an operator would."""
+    async def all_started(self):
         deadline = time.monotonic() + SETTLE_S
         while not all(await self.fleet.statuses()) and time.monotonic() < deadline:
             await asyncio.sleep(0.1)
+
+    async def command(self, *words):
+        """It waits for a server that is still starting, as an operator would."""
+        await self.all_started()
         code, output = await self.fleet.command(*words)
         if code:
             self.record("trouble", what=f"draftcell {words[0]} exited with {code}: {output}")

@@ -85,6 +85,10 @@ async def salt(case):
         case.expect(
             "another salt's turn", await shares(chat(http, "Be brief.", question, "x", "y", cache_salt="z")), no
         )
+        _, response = await post(http, "responses", input=text(), max_output_tokens=16)
+        for key, due in ("k", 200), ("other", 400):
+            status, _ = await post(http, "responses", key, input="And?", previous_response_id=response["id"])
+            case.expect(f"a follow-up with key {key}", status, due)
         async with case.gateway(fleet, *keys) as second:
             case.expect("another gateway", await shares(chat(second, system, "b")), no)
         block, circle = text(), [secrets.token_bytes(16), 2000]
