@@ -36,7 +36,7 @@ A killed server's processes got SIGKILL. The cut-off station's three machines we
 
 ## The first run
 
-It ran at 17224f3. A run in the simulator with a twentieth of the riders had begun and not ended, and none had been made on one machine.
+It ran at 17224f3. A run in the simulator with a twentieth of the riders took half a minute for each of its seconds, and was stopped before its faults. None was made on one machine.
 
 | | |
 | --- | --- |
@@ -55,3 +55,7 @@ It ran at 17224f3. A run in the simulator with a twentieth of the riders had beg
 - **Restarted servers took other cells' archives before they recovered their own.** With one candidate dead, both cells needed a server whose host withheld 40% of its CPU. It answered after 3.5 s, and took three healthy cells' copies while it claimed its own.
   Its phones had their first token 1.3 s after the census.
 - **A cell that lost both standbys** had eleven waits of up to 2.18 s.
+
+## The second run
+
+The question is whether the hub's crash and the power cut now keep their times on the same machines, where a server has two slow cores. The simulator charges only a guess at that cost, and one machine cannot carry the crowd.
