@@ -37,6 +37,11 @@ def test_a_rush_may_take_half_of_the_room_that_was_measured():
     assert measured(5000, 1.0, seats=2000).seats_now(0.5) == pytest.approx(2250, rel=0.01)
 
 
+@pytest.mark.parametrize(("late_s", "rest_s"), [(0.05, 0), (0.1, 0.9), (0.2, 0.45), (0.3, 0)])
+def test_a_late_process_makes_sessions_rest_for_as_long_as_their_waits_allow(late_s, rest_s):
+    assert measured(5000, 1.0, late_s).rest_s == pytest.approx(rest_s)
+
+
 def test_one_pause_takes_little_of_the_room():
     cpu = measured(5000, 0.5)
     cpu.tick(3600, 2.5, 0.0, 0.0, 0)

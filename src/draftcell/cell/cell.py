@@ -384,9 +384,11 @@ class Cell:
             self._beat_ends_at = now + STATUS_EVERY_S / 2
             self._rates.count(self.connections, now)
         self._beat_at = min(now + HEARTBEAT_S, self._beat_ends_at)
+        # A late process's rounds are long. Phones that missed two would ask for relays, which cost it far more.
+        punctual = self._resources.stalls.late_s < HEARTBEAT_S
         for _ in range(math.ceil(len(self._beat) / max((self._beat_ends_at - now) / HEARTBEAT_S, 1))):
             connection = self._beat.popleft()
             if now >= connection.probe_at:
                 connection.probe(now, PRIMARY_PINGS if self.service or connection.onward else SPARE_PINGS)
             if connection.host is not None:
-                self._send_status(connection, now, only_news=not connection.quiet)
+                self._send_status(connection, now, only_news=punctual and not connection.quiet)

@@ -33,6 +33,7 @@ from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
+from draftcell.pool.forecast import STEPS
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
@@ -235,7 +236,9 @@ class Service:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
         runner, stalls = self._resources.loop.runner, self._resources.stalls
         wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
-        disk_s, held_s = self._context.copy.stalled_s(now), self.primary.unconfirmed_s(now)
+        # A write waits for a busy process at several steps. One that has really stalled soon leaves it idle.
+        disk_s = max(self._context.copy.stalled_s(now) - STEPS * stalls.late_s, 0.0)
+        held_s = max(self.primary.unconfirmed_s(now) - STEPS * stalls.late_s, 0.0)
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,

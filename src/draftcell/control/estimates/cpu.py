@@ -16,7 +16,7 @@ MEMORY_S = 1.0
 FULL_AT_S = 2 * TICK_S  # a process whose ticks run this late has no spare time, however little of a core it gets
 LEAST_TURN_S = 1e-6
 RESTS_FROM_S = 3 * TICK_S  # of lateness. One large batch may take a process nearly as long.
-LONGEST_REST_S = 0.9
+LONGEST_REST_S, FULL_REST_TO_S = 0.9, 0.1
 
 # What other work costs, in turns. This only prices spare time, so it need not be exact.
 TICK, COPIED, ARRIVAL = 2.0, 0.5, 3.0
@@ -47,9 +47,10 @@ class CpuCost:
         self.turns, self.chores = 0, 0.0
         self.spare = max(1 - max(self._cpu_s / self._elapsed_s, crowded), 0.0) * max(1 - late_s / FULL_AT_S, 0.0)
         self.turns_s = self._turns / self._elapsed_s + self.spare / max(self._cpu_s / self._work, LEAST_TURN_S)
-        self.rest_s = min(
-            max(self.rest_s + elapsed_s / MEMORY_S * min(late_s / RESTS_FROM_S - 1, 1), 0), LONGEST_REST_S
-        )
+        # A rest adds to the process's own delays, so the later it is, the less it can afford.
+        longest_s = LONGEST_REST_S * min((LATE_S - late_s) / (LATE_S - FULL_REST_TO_S), 1)
+        rest_s = self.rest_s + elapsed_s / MEMORY_S * min(late_s / RESTS_FROM_S - 1, 1)
+        self.rest_s = max(min(rest_s, longest_s), 0.0)
 
     def seats(self, round_s: float) -> int:
         return int(round_s * self.turns_s)
