@@ -3,7 +3,7 @@
 ## The problem
 
 The goals were 25 µs of CPU a token on `rush-hour`, 40 on `hub`, 28,000 tokens/s on `strong-station`, and a fifth of a core for a quiet station. [Two earlier rounds](primary-cpu.md) had looked at one busy cell with no cache.
-A metro is mostly the opposite: small cells with caches, whose servers each follow three other cells and lend to their neighbours. **None of the goals was shown to be met.** The changes here took a few percent each.
+A metro is mostly the opposite: small cells with caches, whose servers each follow three other cells and lend to their neighbours. **None of the goals was shown to be met.** Together the changes here save a quiet station 16% of its CPU, and a metro's 11%.
 
 ## Where the time goes
 
@@ -76,8 +76,22 @@ A first form of the calm ticks took a helper for idle while it prefilled newcome
 
 ## On real processes
 
-Versions ran side by side for about 30 s on a 32-core AMD EPYC virtual machine, each with its crowd on cores of its own. Each row includes those above it. CPU is of all the server's processes, after the warm-up.
-**I packed too many in.** The crowds were short of CPU, so the levels are poor, and only neighbours in a column can be compared. A fault in my script lost the second and third runs of the last two columns.
+Versions ran side by side for about 35 s on a 32-core AMD EPYC virtual machine, each with its crowd on cores of its own. CPU is after the warm-up, and for several stations is their mean.
+
+These ran three times with the cores rotated, and kept every promise. The later version also has the other changes of that hour, to the pool among them. Shapers ran up to 35 ms late at p99, and phones up to 16 ms.
+
+| | Before (f8ae5bd6) | After (d0378d4a) | Under Python 3.14 |
+| --- | --- | --- | --- |
+| `strong-station` on 10 cores, tokens/s | 18,937; 18,297; 19,479 | 20,428; 21,145; 19,530 | 21,472; 23,066; 20,153 |
+| Quiet, on 5 cores: the main process, % of a core | 22.4; 21.0; 21.1 | 18.6; 17.9; 18.0 | 17.2; 16.5; 16.4 |
+| With its front and writer | 30.8; 28.9; 28.9 | 25.2; 24.4; 24.4 | 23.5; 22.4; 22.3 |
+| Their tokens/s | 2,635; 2,624; 2,601 | 2,615; 2,604; 2,609 | 2,652; 2,617; 2,595 |
+| Metro, on 8 cores: all of a server's processes, % of a core | 59.1; 56.8; 55.3 | 52.6; 50.2; 50.4 | |
+| Their tokens/s | 12,655; 13,254; 13,288 | 12,915; 13,308; 13,370 | |
+
+`strong-station` filled its core in all nine runs. It [gave over 25,000](hub.md) with a machine to itself. I did not find out whether the sharing, the host or a change since then made the difference.
+
+An earlier set was to show each change alone, so each row includes those above it. **I packed too many in.** The crowds were short of CPU, so the levels are poor, and only neighbours in a column can be compared. A fault in my script lost the second and third runs of the last two columns.
 
 | | A hub of three cells on 8 cores: µs a token | Its standby, % of a core | `rush-hour` on 3 cores: µs a token | `strong-station` on 5 cores: tokens/s |
 | --- | --- | --- | --- | --- |
