@@ -28,7 +28,7 @@ Three of the stand-in's rules compare a batch's time with an ack's, and need the
 
 ## How the runs were made
 
-`draftcell stage` laid 40 stations over 60 virtual machines with 223 cores. An ordinary server had two cores, a hub eight, and the site disk one. Fifteen machines ran the 13,097 phones and their shapers, and three ran etcd. There was no TLS.
+`draftcell stage` laid the 40 stations of `benchmarks/metro.py 40` over 60 virtual machines with 223 cores. An ordinary server had two cores, a hub eight, and the site disk one. Fifteen machines ran the 13,097 phones and their shapers, and three ran etcd. There was no TLS.
 The machines' traffic goes through tunnels that use their cores, their speeds differ by up to a factor of two, and their hosts withheld up to 40% of some machines' CPU at times.
 
 A killed server's processes got SIGKILL. The cut-off station's three machines were partitioned from all others. The district was partitioned and then lost power, with its unsynced writes.

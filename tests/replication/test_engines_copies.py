@@ -19,7 +19,7 @@ def holding(engine, tokens, order):
 
 
 @pytest.mark.parametrize("whole", [True, False])
-@pytest.mark.parametrize(("won", "lost"), permutations([[], [7], [7, 8]], 2))
+@pytest.mark.parametrize(("won", "lost"), [*permutations([[], [7], [7, 8]], 2)])
 def test_the_later_is_taken_whole_with_its_engine_although_one_begins_with_the_other(won, lost, whole):
     for ours, theirs in permutations([(1, won, 2), (2, lost, 1)]):
         table, piece = holding(*ours), holding(*theirs).get(ID).piece(0 if whole else min(len(won), len(lost)))
