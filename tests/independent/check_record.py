@@ -205,7 +205,7 @@ class RecordCheck:
         self.shares.release(phone, self._t)
         session.kept_at, want = self._t, self._wants.get(phone)
         if want and want.ticket == ticket and want.since - session.served_at >= self._retention_s:
-            want.limit_s = inf
+            want.limit_s = self._t - want.since + RESUME_S
 
     def _on_new_ticket(self, event):
         phone = event["phone"]

@@ -2,7 +2,7 @@
 
 import pytest
 from independent.check_record import RecordCheck
-from independent.record import ACK, ADMIT, ASK, ERROR, PREFIXES, RESUME, STATUS
+from independent.record import ACK, ADMIT, ASK, ERROR, PREFIXES, REFUSE, RESUME, STATUS
 from independent.target import follow, other, reply
 
 REQUEST = ["Next train to Harrow?", 2, 5]
@@ -112,6 +112,32 @@ UNVOUCHED = {"unvouched": event(4, "cannot_vouch")}
 @pytest.mark.parametrize("changes", [IN_DOUBT, ABSENCE | UNVOUCHED], ids=["vouches", "waits"])
 def test_a_phone_in_doubt_vouches_or_waits(changes):
     assert found(changes) == set()
+
+
+def refused_until(last_s, served_s, doubt=77):
+    """She asks at 20 s for a reply that expired at 17 s, and the missing server brings it back."""
+    return {
+        "start": event(0, "start", model_seed=1, urls=["a", "b"], retention_s=9),
+        "in doubt": recv(19, 1, STATUS, 2, True, [], 0, False, 0, 0, 0, doubt),
+        **{f"refused at {t}": recv(t, 1, REFUSE, 2, 1000) for t in range(20, last_s + 1)},
+        "read again": send(served_s - 0.1, 1, RESUME, 2, "id", 0),
+        "admit back": recv(served_s, 1, ADMIT, 2, "id"),
+        "stored": ack(served_s, 1, 0, 5, finish=2, ticket=2),
+        **dict.fromkeys(("probe", "error", "gave up")),
+    }
+
+
+@pytest.mark.parametrize(
+    ("changes", "checks"),
+    [
+        (refused_until(40, 41), set()),
+        (refused_until(40, 45.1), {"resume"}),
+        (refused_until(40, 41, doubt=0), {"resume", "expiry"}),
+    ],
+    ids=["while it is refused", "not after that", "not outside doubt"],
+)
+def test_a_request_in_doubt_may_wait_for_text_that_has_expired(changes, checks):
+    assert found(changes) == checks
 
 
 PLANTED = {
