@@ -53,6 +53,7 @@ class Ledger:
     def __init__(self, rig, rng, riders):
         self.riders = [f"rider{n}" for n in range(riders)]
         self.rig, self.rng, self.replies, self.faults, self.counts = rig, rng, [], [], Counter()
+        self._cut_short = Counter()
         self.riding, self.began, self.busy = asyncio.Event(), time.monotonic(), 0
         self.erased, self.exposed = set(), set()  # riders; and those of them whose erasure only a dead server may know
         self._primary, self._texts = {}, []
@@ -241,7 +242,11 @@ class Ledger:
             rows = list(map(msgspec.json.decode, body.splitlines()))
             if not (status.get("missing") or all(row.get("whole", True) for row in rows)):
                 self.counts["reads that a handover cut short"] += 1
+                self._cut_short[cell] += 1
+                if self._cut_short[cell] == 3:
+                    self.fault(f"three reads of cell {cell} in a row were not whole, though it was not in doubt")
                 continue
+            self._cut_short[cell] = 0
             stored = {row["session"]: row["tokens"] for row in rows if row.get("whole", True)}
             self._find_texts(texts, stored)
             for each, gone, shown in before:
