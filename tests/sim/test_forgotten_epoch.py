@@ -168,3 +168,34 @@ def test_what_a_paused_primary_serves_on_waking_outlasts_a_history_that_closed_i
     sim.machines["s1"].folder.contents = closing
     history.power_cut(away=())
     history.assert_kept()
+
+
+@pytest.mark.parametrize("standby", ["s1", "s2"])
+def test_what_a_primary_and_a_standby_serve_on_waking_outlasts_a_history_that_went_on_without_them(standby):
+    """The other two took the cell over, and ran the same line's clock on for longer than the retention."""
+    history = Doubted()
+    sim, first_store, first_disks = history.sim, dict(history.sim.store.values), history.backups()
+    asleep, others = ("s0", standby), sorted({"s1", "s2", "s3"} - {standby})
+    repairs = [sim.faults.cut([*product(asleep, others), *product(others, asleep)])]
+    repairs += [
+        fault(sim.machines[name]) for fault in (sim.faults.cut_from_records, sim.faults.pause) for name in asleep
+    ]
+    sim.run_for(2 * RETENTION_S)
+    assert sim.serving()
+    ahead = history.backups()["s3"]
+    history.stop(*others)
+    sim.store.restore(first_store)
+    sim.watch.forget_epochs([sim.machines[name] for name in others])
+    for name in others:
+        sim.machines[name].folder.contents = first_disks[name]
+    sim.run_for(2)
+    for repair in repairs:
+        repair()
+    history.start(*others)
+    sim.run_for(3)
+    assert sim.record(0).epoch == 1
+    history.ask(0.5)
+    history.stop(*sim.machines)
+    sim.machines["s3"].folder.contents = ahead
+    history.power_cut(away=())
+    history.assert_kept()

@@ -147,6 +147,11 @@ class Primary:
         """By a process that it listed. Without one, another history may have come and gone while this one slept."""
         return any(each and each.confirming for each in map(self.in_sync.of, self.membership.record.standbys))
 
+    def _may_have_forked(self) -> bool:
+        """Any two servers whose listed processes are gone could have run this line's clock on, and been restored."""
+        gone = [member for member in self.membership.record.backers if self.in_sync.of(member) is None]
+        return len(gone) > 1 or not self._backed()
+
     def waiting_for(self, in_step: list[str]) -> str:
         """Why it does not serve."""
         membership = self.membership
@@ -221,7 +226,7 @@ class Primary:
             moments = self._blocked_at(now - LATE_S - self.round_trip_s), self.doubt.returned_at
             taken_at = self.census.taken_at
             self.census.want(max((moment for moment in moments if moment is not None), default=None), now)
-            if self.census.taken_at > taken_at and not self._backed():  # as a recovery does
+            if self.census.taken_at > taken_at and self._may_have_forked():  # as a recovery does
                 self.begin_line()
                 self.occupant.touch_seated(self.table.clock)
             self.doubt.tick(now)
