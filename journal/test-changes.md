@@ -105,3 +105,48 @@ d205c5a changed the bench: on 32 cores, its phones now run in 16 processes at mo
 | Replies expired early after a recovery by 0.3.0 | The forked folders in `tests/released/test_histories.py`. It held once on real servers too. |
 | A bad bit in a header cost every session | `test_any_damage.py`, also with no other copy; and each byte of an old folder's header in `test_steps.py` |
 | A program that read the folder kept expired text there | `test_expired_text_leaves_the_files_that_another_program_has_open`, which also reads the open files. It has no riders, but the folder's files take no lock that could delay one. |
+
+## From de69f1c to 17f574d3
+
+Every change to an existing test, judge or stand-in was read, but for the report's and the staged runs' plumbing. No packaged scenario changed. Faults were planted only where the table says so.
+
+### Weaker, and mended
+
+| Commit | What it hid | Now |
+| --- | --- | --- |
+| 2f842fcc | `chaos` changed notices every 4 s at most, after a seed with 2 s did not get home. | The 2 s are back, and [the fault is open](bugs/notices-keep-a-cell-from-home.md). Two other seeds failed only because one caller cannot publish faster than its 3 s calls return. The checker now excuses that time alone, and nothing for periods of 3.5 s or more. |
+| d67c9948 | In the independent check, one refusal in doubt let a request for expired text wait for ever. | It has 5 s from its last refusal. Three planted records show that, and that a refusal outside doubt excuses nothing. |
+| 4a692dfe | A storm passed over any read-back that was not whole, so a cell that always said so was never read. | Three in a row fail. No fault was planted. |
+
+### The limit that replaced an expected failure
+
+3508728f's [argument](histories-that-never-met.md#what-no-design-can-do) holds if dates may be wrong: both orders leave the same disks, and one of them has a fresh reply on a sound disk.
+Under right dates a design could do better, as that page says. Its judges became stricter.
+
+Its test of a sleeping primary had only one sleeper. With a standby asleep beside it, fresh text was lost, and that is now mended. Of 56 runs with other sleepers and timings, 4 failed before the fix, all with the primary and a standby paused.
+
+### Looser, with cause
+
+| Commit | Change | Why it stands |
+| --- | --- | --- |
+| 5fe73d44 | The vote's tests went, and a session is judged by the model of its first token. | There is no vote. Joined replies still fail, `tests/sim/test_engines.py` says which model a new request gets, and `test_adoption.py` has the old folders with a missing or damaged hash. |
+| 5fe73d44, 728fd276 | With two models, or a station with no verifier, the checker lets any verifier check any session. | The product must then borrow. It is a check of the bench's rules and not of text, but it is off for the whole fleet, so such a run does not show that `lend = false` was kept. |
+| 73ffca65 | If both of a site's machines have a token, the watch asks for no third disk. It also lets the stored epoch trail a site's own. | Those are the new rules. It now fails if neither has the token. |
+| 32eebeba | A storm's custody leaves notices out. | So no storm sees an old notice stay too long, or one go missing while waits are not judged. `test_notices.py` has both as scripts. |
+| d4106c46 | One batch may prefill a notice twice. | It pays for both, and sessions must still differ. |
+| 51c4b25e | An estimate may reach 3.19 s, where it was 3.11 s. | The product's margin changed, and both tests still kill the primary and hold it to 5 s. The old tables have twins in `tests/pool`, with new figures. |
+| 5eee2ba2 | With no floor the slowest phones may get 2 tokens/s, where it was 1.7, and 1.5 before that. | This is only the contrast. The floor must still give 3.1, so one that does nothing fails. |
+| After 17f574d3 | A primary is killed 3 s after the store's return, and not as soon as the cell is whole. | For about 0.1 to 0.5 s its standbys have not seen the record change. A loss then needs a recovery, as the manual says. |
+| 5fbae919, 9ea73226, d05bb05e | A refused server may leave an empty store, either standby may be the heir, and a test waits until its cell is home. | None of them was the fault that its test is for. |
+| a820b6b7 | A mutant now removes two conditions together. | One alone has a new history. The other, `dropped` in `Site.to_name`, is no longer caught by its old one, and now matters only for a server that has left the fleet. |
+
+### As strict, or stricter
+
+| Commit | Why |
+| --- | --- |
+| 0abe14ec | Two workers share one core as before, and the verifier's owner was never charged. The test also passes with calls that cost a quarter more. |
+| 3aa41418 | The model follows the product. With that rule taken out of the product, `test_forgotten_epoch.py` fails. |
+| 14b68245, 87458dcc, 505ca84c | A restored store that kept an erasure now binds, a storm spares less, and a lost worker earns time only for its own cells. |
+| 17955a48 | A whole history is judged as before. Parts must give its report, and seven planted faults are found in them, but they cannot set a verifier's batches beside the phones' times. So they miss a deposed primary that goes on checking, and lending where there should be none. |
+| 3bbe952f, f9149264, c81d7016, d0a13a5d, affc625f, e6b8c8c7 | New rules, each with its own tests. A first token's time now includes fetching the notice. |
+| fb63257f, 54e8cc4c | Read again, with the verdicts above. |
