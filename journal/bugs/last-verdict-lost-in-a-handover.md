@@ -1,6 +1,6 @@
 # A drain made a rider wait for the last token of a reply
 
-State: partly fixed
+State: fixed
 
 Found by: the second tester of the budget
 
@@ -33,6 +33,15 @@ It now drops what no primary has sent it and its last verdict does not cover. Cu
 
 `test_a_second_verdict_drops_what_only_a_lost_one_had_added` shows the rule, and `test_turns_go_on_after_a_drain_among_nearly_full_caches` in `tests/sim/test_open_waits.py` one such fleet.
 
-## What is left
+## A prefill with no slot
 
-In one real run another session waited 2.1 and 5.25 s after a drain, with no lost verdict. That was not traced, and no test shows it.
+In one real run another session waited 2.1 and 5.25 s after a drain, with no lost verdict. That run was never traced, but the simulator later showed a wait of 2.3 s in the drain of `full-caches`, and this or the next section's fault is the likely cause.
+
+The session had been drawn to a helper that lacked nine tokens of it. The planner kept a slot for that prefill, but loans went whole, and two of half a batch each took every slot for as long as guests kept bidding.
+A loan is now split between batches (51c4b25e). `test_a_loan_is_split_between_batches_and_leaves_prefill_its_slot` in `tests/core/test_busy_helpers.py` shows the rule.
+
+## A stop before the text had moved
+
+The same fleet then showed a wait of 2.8 s. Its handover came late, and the server's 25 s ran out a second later, while it was still the only verifier with a text of over 500 tokens.
+The time of a stop stood still only while a handover was unsafe. It now also does so while the server checks another primary's replies from its cache (`Node.running_out`).
+`test_a_stop_waits_for_the_texts_that_only_this_verifier_has` in `tests/sim/test_stopping.py` shows that.

@@ -9,7 +9,7 @@ Found by: running `full-heirs` on real processes
 **Single riders, which is fixed.** In two runs of three at 1188464, one rider waited 2.3 or 2.5 s. Each was in cell 3, whose primary had no fault, 2 or 7 s after another server died.
 No other rider waited over 1.8 s in those seconds. 6b1ba53 had at most 1.64 s in three runs.
 
-**Crowds, which is open.** On a busy host, hundreds of riders are late in the same second. [On eight cores both commits were late](../one-price.md#late-waits-on-full-heirs).
+**Crowds.** On a busy host, hundreds of riders are late in the same second. [On eight cores both commits were late](../one-price.md#late-waits-on-full-heirs).
 At 6b1ba53, 384 riders of the moved cell once waited up to 3.8 s.
 
 ## What caused the single riders' waits
@@ -35,9 +35,9 @@ A phone that is back within 2 s of its last turn keeps its place in line, by the
 `test_a_rider_who_replaces_its_link_keeps_its_place_in_a_full_fleet` in `tests/sim/test_full_heirs.py`. Without the fix its three riders wait 2.04, 2.38 and 2.72 s.
 With the link replaced at each 50 ms of the round, the longest wait fell from 2.89 to 1.53 s.
 
-## What is left
+## Crowds on a busy host
 
-These are all the real runs, with `benchmarks/pool.py`. They shared 26 cores with test suites, at a load average of 43 to 66. The second and third rows took turns.
+These were the next real runs, with `benchmarks/pool.py`. They shared 26 cores with test suites, at a load average of 43 to 66. The second and third rows took turns.
 
 | | Longest wait that is allowed 2 s | The load ran late, at p99 |
 | --- | --- | --- |
@@ -53,3 +53,24 @@ In four of the five, some long waits came at 48 or 49 s, just after the dead ser
 Whether that was the host or the work of catching the server up is not established, and no test shows it.
 
 The needless dials also remain, and are most numerous when the host is busiest. Their cost was not measured.
+
+## Crowds on quiet cores
+
+One run of de69f1c on eight cores of its own, with the load 7 ms late at p99, showed the cause. I listed each cell's acks and each verifier's batches by the half second.
+
+1. **The fleet never won its slack back.** Admission lets the survivors spend half of the reserve, and then refilled every seat. So all three verifiers ran full, and every rider waited 1.45 to 1.54 s for as long as the server was dead.
+2. **A server's return holds up acks for 0.1 to 0.25 s,** while it is caught up and listed in four cells. Added to that round, 16 riders waited 1.82 s. Any other pause adds the same way, which is why the waits followed the host's load.
+3. **Lent turns carried no drafts.** The dead server's cell got 1,351 tokens/s over the run, against about 1,900 for the others.
+
+Since f9149264 an heir's surplus is [placed like any other session](../one-forecast.md), with its drafts. While no verifier of the pool has turns to spare, each newcomer takes the place of two. Refusing all would be quicker, but would leave a cell dark for 20 s.
+
+The same run then gave 7,606 tokens/s against 7,059, and 21,964 refusals against 16,136. The round fell to 1.30 s within 25 s, and the longest wait at the return was 1.59 s.
+
+That run showed a fourth cause, in the first 3 s after the failover, when 37 of a helper's own riders waited up to 1.84 s. I put that down to its price, which began at nothing, so that guests won turns that its own riders were due. No bid now goes to a full helper. The dead server's cell then never learnt a price, and ordered drafts so short that its riders got 85% of the mean rate, so due turns there now report the price.
+
+With caches, two more faults made a helper's riders or guests late: [whole loans, and bids that never fell due](../one-forecast.md#faults-that-the-rewrite-found).
+The 3.8 s at 6b1ba53 never came again, so it is not shown that it had one of these causes.
+
+**Ten quiet runs are still owed.** The last two changes were run only in the simulator, and on [an overloaded machine](../one-forecast.md#what-each-step-gave).
+
+The tests are `test_a_dead_servers_riders_get_the_rate_of_its_neighbours_own` and the one after it, in `tests/sim/test_full_heirs.py`.

@@ -48,6 +48,13 @@ So that sample shows the cost, and no gain. Of seven fleets that had failed at s
 Of 48 other fleets, with batches of 200 or 300 ms and one such move, three broke the 2 s without the fifth change, by up to 0.6 s. None did with it, before the seventh and eighth.
 Only one of the three was traced to that cause. Another had lending, and may pass only because its run changed. Without lending, a drain among these full verifiers often takes a minute, as it did before.
 
+## A text that was nearly at home
+
+The return home of `tests/sim/test_tight_moves.py` once waited 2.15 s, in the way that seed 9183 had. A helper still had the whole text. But the home lacked under a top-up, so it counted as cached there too, and was preferred since that saved a loan.
+The other sessions had used up the checks' allowance, so it took two batches in the queue, and its turn a third. The home is now preferred only if no helper could give the turn at once, and a row in `tests/pool/test_plan.py` shows that.
+
+The independent check's `full-pool` had waits of up to 2.7 s in returns home, both at de69f1c and with the plan. It was not run again after this change.
+
 ## What is left
 
 Seed 9183 of `benchmarks/random_fleets.py`, with 300 ms batches, waited 2.18 s in a return home at f51281e, and 2.02 s before the ninth change. A text that a helper had checked took two batches of prefill at home, and its turn a third.

@@ -30,6 +30,7 @@ def moved(pool):
         (snapshot(4, [200] * 8, NOWHERE, lend=False), {0: 8}),
         (snapshot(4, [100] * 2, NOWHERE), {0: 2}),  # not worth a loan
         (snapshot(4, [200] * 8, NOWHERE, {(2, n): 0 for n in range(8)}), {2: 8}),
+        (snapshot(3, [200], NOWHERE, {(0, 0): 9, (2, 0): 0}), {2: 1}),  # at home it might wait for the queue
         (snapshot([QUIET, FULL, QUIET], [200] * 8, NOWHERE), {0: 4, 2: 4}),
         (snapshot([QUIET, verifier(room=300), QUIET], [200] * 9, NOWHERE), {0: 4, 1: 1, 2: 4}),
         (snapshot([QUIET, LEAVING, QUIET], [200] * 8, NOWHERE), {0: 4, 2: 4}),

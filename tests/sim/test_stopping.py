@@ -2,6 +2,7 @@
 
 import pytest
 from sim import test_prefill as cached
+from sim.test_prefill import hosted_on_a_helper
 from simulated import running
 
 from draftcell.server.stopping import DRAIN_WITHIN_S, LAST_CALL_S, Stopping
@@ -42,3 +43,10 @@ def test_a_drain_that_cannot_end_is_given_up_in_time_to_exit_within_25_s():
     stopping = Stopping(node, sim.now_s)
     sim.run_until(lambda: stopping.overdue(sim.now_s), 24, "the drain to be given up, with a second left to exit")
     assert not node.drained()
+
+
+def test_a_stop_waits_for_the_texts_that_only_this_verifier_has():
+    sim, host = hosted_on_a_helper()
+    assert host.node.running_out() and not sim.primary().node.running_out()
+    host.node.drain()
+    sim.run_until(lambda: not host.node.running_out(), 20, "the text to move")

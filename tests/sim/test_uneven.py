@@ -2,6 +2,7 @@
 
 from statistics import mean
 
+import pytest
 from msgspec.structs import replace
 from sim import test_prefill as cached
 from simulated import events, fleet, running, tokens_s
@@ -29,6 +30,15 @@ def test_a_crowded_stations_riders_get_about_the_rate_of_its_quiet_neighbours():
     assert mean(batch["sequences"] for batch in events(sim, "batch", since_s)) > 3.8
     sim.faults.inject("pause", sim.machines["s3"])
     sim.conclude()
+
+
+@pytest.mark.parametrize("seed", [2, 4])
+def test_new_sessions_start_on_helpers_when_the_cache_at_home_is_full_before_its_batches_are(seed):
+    verifier = {"max_batch": 8, "fixed_ms": 40, "prefill_token_ms": 0.1, "cache_tokens": 15_000}
+    readers = {"count": 60, "join_s": [0, 3], "reply_tokens": 1200, "draft_tokens_s": 3}
+    sim = fleet(verifier, readers, servers=5, lend=True, seed=seed)
+    sim.run_for(6)
+    assert cached.service(sim).scheduler.running > 30
 
 
 def test_a_slow_stations_riders_run_on_fast_neighbours_and_its_status_shows_their_rate():

@@ -189,10 +189,11 @@ class Node:
     def running_out(self) -> bool:
         """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s.
 
-        Or it is among the last verifiers of their engine.
+        Or it is the only verifier that has some reply's text, or among the last of their engine.
         """
         unsafe = any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
-        return unsafe or self.lender.texts.kept(self._clock.time())
+        now, texts = self._clock.time(), self.lender.texts
+        return unsafe or texts.kept(now) or (self.resources.prefill.needed and texts.live(now) > 0)
 
     def discard(self) -> None:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""

@@ -8,7 +8,7 @@ from itertools import compress
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Ints, one_by_one
-from draftcell.pool.forecast import MARGIN, MOVE_S, slots
+from draftcell.pool.forecast import MOVE_S, slots
 from draftcell.pool.risks import Risk
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
@@ -23,7 +23,7 @@ class Copies:
     def __init__(self, pool: Snapshot) -> None:
         self.orders: dict[tuple[int, int], Rank] = {}  # by row and column
         self.hurried = np.zeros_like(pool.barred)  # these go ahead of new prompts
-        self._pool, self._planned = pool, pool.planned.copy()
+        self._pool, self._planned, self._by_moment = pool, pool.planned.copy(), np.argsort(-pool.moments)
         self._room, self._free, self._sessions = pool.room.copy(), pool.free.copy(), pool.sessions.copy()
         queued = pool.cold - pool.planned
         self._allowance = MOVE_S * pool.rates - queued.sum(axis=1)
@@ -36,7 +36,7 @@ class Copies:
             return
         gaps = pool.least(self._planned, heirs) * risk.weights * (pool.admitted | risk.fits)
         tokens = np.maximum(risk.aim_s * risk.rates - pool.prefixes, 0)[heirs]
-        too_long = gaps > max(tokens.max() / MARGIN, pool.top_ups[HOME])  # one text cannot be divided, but grows slowly
+        too_long = gaps > max(tokens.max(), pool.top_ups[HOME])  # since one text cannot be divided
         self._order(heirs, np.flatnonzero(too_long), rank)
         gaps[too_long] = 0
         if (excess := min(gaps.sum() - tokens.sum(), self._allowance[heirs].clip(0).sum())) > 0:
@@ -45,8 +45,7 @@ class Copies:
 
     def hurry(self, risk: Risk, every: bool) -> None:
         """A gap that a check would prefill is not worth a slot, unless `every` text of a cell has one."""
-        pool = self._pool
-        worth = (pool.cold > pool.top_ups[:, None]) & pool.admitted | every
+        worth = ((pool := self._pool).cold > pool.top_ups[:, None]) & pool.admitted | every
         self.hurried |= risk.heirs[:, None] & risk.texts & (self._planned < pool.cold) & worth
 
     def drain(self, row: int, late: bool) -> None:
@@ -56,7 +55,7 @@ class Copies:
         moment. All may move at once to idle verifiers, or if a primary is `late` in handing over.
         """
         pool, left_s = self._pool, max(self._pool.stocks[row].leaving_s or 0.0, 0.0)
-        columns = self._by_moment((pool.host == row) & (pool.least(self._planned, pool.staying) > 0))
+        columns = self._by_moment[((pool.host == row) & (pool.least(self._planned, pool.staying) > 0))[self._by_moment]]
         lasting = pool.to_come[columns] > left_s * pool.cell.tokens_s
         due = lasting & (pool.moments[columns] > (left_s / LEAVE_WITHIN_S) ** 2) | late
         self._order(pool.staying, columns[due], Rank.NEW)
@@ -67,16 +66,12 @@ class Copies:
         pool, home = self._pool, self._pool.speeds[HOME]
         if pool.staying[HOME] and (empty := 2 * slots(home) - int(pool.sessions[HOME])) > 0:
             if (leaving := pool.leaving[pool.host]).any():
-                columns = self._by_moment(leaving)
+                columns = self._by_moment[leaving[self._by_moment]]
             else:
                 turn_s = pool.turn_s(pool.sessions + 2 * (pool.rows == HOME))
                 away = np.flatnonzero((pool.host > HOME) & (turn_s[pool.host] > turn_s[HOME]))
                 columns = away[np.argsort(self._planned[HOME, away] / (1 + pool.to_come[away]))]
             self._order(pool.rows == HOME, columns[:empty][self._planned[HOME, columns[:empty]] > 0], Rank.NEEDED)
-
-    def _by_moment(self, texts: Flags) -> Ints:
-        columns = np.flatnonzero(texts)
-        return columns[np.argsort(-self._pool.moments[columns])]
 
     def _order(self, rows: Flags, columns: Ints, rank: Rank) -> None:
         """A review may order most of a cell's texts between two batches, so this keeps NumPy out of its loop."""

@@ -79,8 +79,9 @@ def rehost(pool: Snapshot) -> list[Move]:
     favour[HOME, ~pool.admitted & pool.staying[HOME]] = -3 * NEVER  # nothing says that its copies would suffice
     base_s = np.array([wait_s(speed, HELPER_LOST) for speed in pool.speeds])
     home_s = base_s[HOME] - base_s[pool.staying].min(initial=NEVER) + cold[HOME, loose].sum() / pool.rates[HOME]
-    if home_s <= MOVE_S / 2 and pool.staying[HOME] and not pool.urgent[HOME]:  # not worth a loan
-        favour[HOME, loose] -= 1 + queued[HOME] / pool.rates[HOME] + WORK_WEIGHT * MOVE_S / 2
+    if home_s <= MOVE_S / 2 and pool.staying[HOME] and not pool.urgent[HOME]:  # not worth a prefill elsewhere
+        nearer = cached[HOME + 1 :].any(axis=0) & (cold[HOME] > 0)  # a helper could give its turn at once
+        favour[HOME, loose & ~nearer] -= 1 + queued[HOME] / pool.rates[HOME] + WORK_WEIGHT * MOVE_S / 2
     favour[:, pool.suspect] += pool.running[:, None]  # the riders that a crash would hold up
     favour[pool.barred | ~((pool.lenders | (pool.rows == HOME))[:, None] | pool.barred[HOME])] = np.inf
 

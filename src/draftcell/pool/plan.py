@@ -42,9 +42,9 @@ def make_plan(before: Snapshot) -> Plan:
     invited = safe & pool.lenders & (pool.may_host | pool.leaving[HOME]) & (pool.overload_s(pool.sessions) == 0)
 
     copies, left_s = Copies(pool), [stock.leaving_s or 0.0 for stock in pool.stocks]
+    late = left_s[HOME] < MARGIN**2 * LEAVE_WITHIN_S and not (move.heirs.any() and move.fits)
     for row in np.flatnonzero(pool.leaving).tolist() if pool.staying.any() else ():
-        ready = move.heirs.any() and move.fits
-        copies.drain(row, late=row == HOME and left_s[HOME] < MARGIN**2 * LEAVE_WITHIN_S and not ready)
+        copies.drain(row, late=row == HOME and late)
     paced = pool.leaving[HOME] and pool.staying.any()
     for risk in [*sorted(lost.values(), key=lambda risk: -risk.prefill_s), *[move] * (not paced), failover, *second]:
         copies.cover(risk)

@@ -115,10 +115,10 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
     little = pool.speeds[HOME].chunk_s * pool.rates[pool.staying].max(initial=0)  # as on most helpers of a wide pool
     for row in np.flatnonzero(held * pool.caches > little).tolist():
         _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row])
-        risks[row] = Risk(pool, holder == row, pool.staying & (pool.rows != row), most_s, MARGIN**2 * most_s)
+        risks[row] = Risk(pool, holder == row, pool.staying & (pool.rows != row), most_s, MARGIN * most_s)
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
-        risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN**2 * most_s)
+        risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN * most_s)
     return risks
 
 

@@ -134,7 +134,10 @@ class Flow(Controller):
         return self._taken(now, seats)
 
     def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:
-        return self._taken(now, super()._call(now, room)[0])
+        seats, _ = super()._call(now, room)
+        if room.price is not None and len(seats):  # a full helper takes no bids, so plans learn its price from these
+            self.market.bought(now, len(seats), room.price)
+        return self._taken(now, seats)
 
     def _taken(self, now: float, seats: Ints) -> tuple[Ints, Ints]:
         self._auction.withdraw(seats.tolist())

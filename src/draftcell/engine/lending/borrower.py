@@ -128,6 +128,7 @@ class Borrower:
             seats = hosted & (waits_s > pace_s - after_s / 2)
             bare = helper.stock.urgent_tokens or self._scheduler.deadlines.outgrown
             room = Room(most, helper.number, 0 if bare else NO_LIMIT, seats, due=True)
+            room.price = helper.stock.price if helper.round_s > ROUND_S else None
             for _ in range(0, int(np.count_nonzero(seats)) * helper.up, most):
                 self._lend(helper, room, now)
 
@@ -164,7 +165,7 @@ class Borrower:
             self._out[self._serial] = Out(helper, turns, hashes, helper.engine, now, until, offer is None)
             borrow = Borrow(self._context.cell, self._serial, offer.sent_at if offer else None, loans)
             borrow.waited_s = 0.0 if waits_s is None else float(waits_s[seats].max())
-            borrow.bidding, borrow.foreign = room.price is not None, helper.engine != placement.prefill.engine
+            borrow.bidding, borrow.foreign = not room.due, helper.engine != placement.prefill.engine
             self._context.send(helper.name, borrow)
 
     def _settle(self, out: Out, part: slice, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:

@@ -197,9 +197,8 @@ class Guard:
         placement.invited = list(compress(survey.helpers, plan.invited[1:]))
         hosts = (pool.speeds[row] for row in np.flatnonzero(pool.hosted).tolist() if row != HOME)
         placement.slowest_host = max(hosts, key=lambda speed: speed.batch_s + speed.late_s, default=pool.speeds[HOME])
-        lacking = pool.cold[pool.host, pool.columns] * pool.admitted
-        chunk = pool.speeds[HOME].chunk_s * pool.speeds[HOME].tokens_s
-        self._helpers.hurried = lacking[lacking > pool.top_ups[HOME]].sum() > chunk
+        lacking, home = pool.cold[pool.host, pool.columns] * pool.admitted, pool.speeds[HOME]
+        self._helpers.hurried = lacking[lacking > pool.top_ups[HOME]].sum() > home.chunk_s * home.tokens_s
 
     def _limit_admission(self, around: Surroundings, plan: Plan, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""

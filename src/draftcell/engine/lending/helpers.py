@@ -163,8 +163,7 @@ class Helpers:
 
     def heard_all(self, now: float) -> bool:
         """They have had the time to answer their first polls. A wide pool does not wait for the few that were lost."""
-        unheard = sum(now < helper.awaited_until for helper in self._followed.values())
-        return unheard <= MISSED * len(self._followed)
+        return sum(now < helper.awaited_until for helper in self._followed.values()) <= MISSED * len(self._followed)
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, CachedText]) -> None:
         for helper in self._followed.values():

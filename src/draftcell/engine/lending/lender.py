@@ -67,8 +67,7 @@ class Lender:
         self.sequences = 0  # verified for others
         self.texts = GuestTexts(prefill)
         self.offers = offers
-        self.engine = Engine(prefill.engine)
-        offers.engine = prefill.engine
+        self.engine, offers.engine = Engine(prefill.engine), prefill.engine
         self._prefill = prefill
         self._cost = cost
         self._clock = clock
@@ -177,9 +176,7 @@ class Lender:
 
     def take_offered(self, space: Space) -> list[Guests]:
         """Guests for the slots that are left."""
-        if not self._offered:
-            return []
-        slots, _ = self.offers.room(self._cost.max_batch - space.slots)
+        slots = self.offers.room(self._cost.max_batch - space.slots)[0] if self._offered else 0
         return self._take(self._offered, slots, space)
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:

@@ -148,12 +148,11 @@ class Placement:
         needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
         roomy = (h for h in self.invited if h.stock.room >= needed and h.engine == self.prefill.engine)
         best = min(roomy, key=lambda helper: helper.turn_s, default=None)
-        return best if best is not None and self.quicker(best) else None
+        return best if best is not None and (self.prefill.budget.room < needed or self.quicker(best)) else None
 
     def quicker(self, helper: Helper) -> bool:
         """A session would have its turns sooner there than at home."""
-        own = self.own
-        return own.leaving or helper.turn_s < turn_s(own.speed, own.sessions + self.at_home)
+        return self.own.leaving or helper.turn_s < turn_s(self.own.speed, self.own.sessions + self.at_home)
 
     def find_refuge(self, text: CachedText, checkers: list[Helper]) -> bool:
         """For a session that is about to resume, and has no room at home. A verifier that checks it still has room."""
@@ -165,12 +164,11 @@ class Placement:
 
     def assign(self, seat: int, helper: Helper | None, cached: bool = False) -> None:
         """Make that verifier the seat's host, and have it prefill what it lacks."""
-        text = self.texts[seat]
-        last = self._helpers.numbered.get(self.host[seat])
-        if last is not None and last is not helper and last.rank[seat] <= Rank.NEW:
-            last.forget(text, seat)
+        text, last = self.texts[seat], self._helpers.numbered.get(self.host[seat])
         if last is not None:
             last.sessions -= last.sessions > 1  # only a review tells a helper that it has none
+            if last is not helper and last.rank[seat] <= Rank.NEW:
+                last.forget(text, seat)
         if helper is None:
             self.bring_home(seat)
             return
