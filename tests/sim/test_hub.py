@@ -40,22 +40,6 @@ def test_uneven_cells_get_as_much_from_workers_as_from_one_process():
     assert shared.cells[0].goodput_tokens_s > 0.9 * alone.cells[0].goodput_tokens_s
 
 
-def test_a_cell_of_good_drafters_buys_slots_from_one_of_poor_drafters():
-    scenario = hub([40, 40], 9, {"max_batch": 12, "fixed_ms": 20}, {"reply_tokens": 1000})
-    poor = replace(scenario.phones[0], draft_tokens_s=(2, 4), agreement=(0.2, 0.3))
-    good = replace(scenario.phones[1], draft_tokens_s=(50, 60), agreement=(0.6, 0.7))
-    cluster = Cluster(
-        scenario := replace(scenario, phones=(poor, good)),
-        fleet_for(scenario, ControlSettings()),
-        Hardware(workers=2),
-        1,
-    )
-    cluster.begin()
-    cluster.run_to(9)
-    poor_slots, good_slots = (node.resources.cost.max_batch for node in cluster.primary().nodes)
-    assert good_slots > poor_slots and cluster.primary().status(0).median_tokens_s > 4
-
-
 @pytest.mark.parametrize("kind", ["kill", "partition", "drain", "power_cut"])
 def test_a_hub_with_a_cache_trees_lending_and_moving_riders_rides_out_a_fault(kind):
     group, faults = {"prefix": "trips", "ranked": 3, "move_s": [6, 20]}, [{"at_s": 4, "kind": kind, "for_s": 2}]

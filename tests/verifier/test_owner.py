@@ -13,7 +13,6 @@ from draftcell.models.base import Job
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
-from draftcell.verifier.bids import Bids
 from draftcell.verifier.messages import Demand
 from draftcell.verifier.owner import Owner
 from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
@@ -166,17 +165,6 @@ def test_an_heirs_idle_workers_count_on_time_by_the_text_that_each_would_inherit
 @pytest.mark.parametrize(("prefill", "bears", "speedup"), [(0, 1, 4), (0.5, 1, 2.5), (1, 1, 1), (0, 0, 1)])
 def test_unused_time_for_prefill_is_lent_as_far_as_the_lenders_deadlines_bear_it(prefill, bears, speedup):
     assert prefill_speedup([Demand(prefill=1), Demand(prefill=prefill, bears=bears)], 0, [0.25, 0.75]) == speedup
-
-
-@pytest.mark.parametrize(
-    ("prices", "turns_s", "dearer"),
-    [((2, 1), 10_000, 0.91), ((1, 1), 10_000, 0.5), ((2, None), 10_000, 0.5), ((2, 1), 500, 0.6), ((2, 1), 300, 0.5)],
-)
-def test_slots_go_to_the_dearer_worker_while_the_other_has_turns_to_spare(prices, turns_s, dearer):
-    bids, demands = Bids(2), [Demand(100, price=price) for price in prices]
-    for step in range(400):
-        bids.follow(step % 2, demands, step / 40)
-    assert bids.shares([0.5, 0.5], demands, turns_s) == pytest.approx([dearer, 1 - dearer], abs=0.01)
 
 
 def test_an_idle_worker_gives_up_text_that_it_only_keeps_warm():

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
-from statistics import fmean
 
 from msgspec.structs import replace
 
@@ -54,7 +53,6 @@ from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
 CALM_TICK_S = 2 * TICK_S  # on a server that is idle, or busy with nothing but its batches
-LEAST_SPARE = 0.1  # of its time
 
 
 class Node:
@@ -313,7 +311,7 @@ class Node:
         self.lender.texts.tick(now)
         self._reminders.tick(now)
         if self._share is not None:
-            self._share.review(now, self.resources.sessions(), self.lender.hosted, self._slot_price)
+            self._share.review(now, self.resources.sessions(), self.lender.hosted)
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)
         self.copies.tick(now, self.resources.fleet.retention_s)
@@ -330,14 +328,6 @@ class Node:
         cost.late_s = stalls.late_s
         seats = self.resources.seats() + self.lender.hosted
         cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats)
-
-    def _slot_price(self) -> float | None:
-        """At which a worker trades slots with the others. With no CPU to spare, it could not fill more."""
-        prices = [
-            each.slot_price() for cell in self.cells.values() if (each := cell.service) and each.scheduler.running
-        ]
-        named = [price for price in prices if price is not None]
-        return fmean(named) if named and named == prices and self.resources.cost.cpu.spare > LEAST_SPARE else None
 
     def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:
         """The replies under way in the cells that this server may have to take over, and would keep seats for."""

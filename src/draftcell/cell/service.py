@@ -11,7 +11,6 @@ from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Load, Plight
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.flow.floor import READING_TOKENS_S
 from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
@@ -203,11 +202,6 @@ class Service:
     def goodput_tokens_s(self) -> float:
         (first_at, first), now = self._counts[0], self._context.clock.time()
         return (self.scheduler.meter.tokens - first) / (now - first_at) if now > first_at else 0.0
-
-    def slot_price(self) -> float | None:
-        """None while its riders get less than they can read, since the cell then has no slots to sell."""
-        readable = self.goodput_tokens_s() >= READING_TOKENS_S * self.scheduler.running
-        return self.scheduler.controller.slot_price() if readable else None
 
     def riders_tokens_s(self) -> tuple[float, float] | tuple[None, None]:
         """The median rate of the replies under way, and that of the slowest 5%."""

@@ -161,10 +161,6 @@ class Controller:
         """How many seats `pick` could return now."""
         return int(np.count_nonzero(self.rested(now)))
 
-    def slot_price(self) -> float | None:
-        """In tokens, under a policy that makes bids."""
-        return None
-
     def outbidding(self, now: float, prices: Floats | float) -> Flags:
         """The seats that would pay these prices for a turn now. Under a policy that makes no bids, any would pay 1."""
         return self.rested(now) & (prices <= 1)

@@ -36,7 +36,6 @@ class Demand(Struct, frozen=True):
     refusals: int = 0  # for lack of cache, since it last had room
     prefill: float = 0.0  # the part of a chunk that its waiting text would fill
     bears: float = 1.0  # the part of a chunk of others' prefill that its deadlines leave time for
-    price: float | None = None  # of a slot in its cells, in tokens, or None to keep the share of its sessions
 
 
 class Terms(Struct, frozen=True):

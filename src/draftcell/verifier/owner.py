@@ -9,7 +9,6 @@ from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.models.base import Verified, Verifier
 from draftcell.ports import Clock, Timer
-from draftcell.verifier.bids import Bids
 from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
 from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
@@ -29,7 +28,6 @@ class Owner:
         self._tenants: dict[int, Tenant] = {}
         self._lives = count()
         self._demands = [Demand()] * workers
-        self._bids = Bids(workers)
         self._rooms = [0] * workers  # the most that each may be filling
         self._running = self._cached = 0
         self._awaited: set[Tenant] = set()  # just answered, and likely to send their next slices at once
@@ -59,14 +57,12 @@ class Owner:
         if demand.probe:
             self._probes.cache.limit = self._verifier.cache_tokens - self._cached
             self.runner.probe_again(self._clock.time(), lambda: self._packer.rows > 0)
-        self._bids.follow(worker, self._demands, self._clock.time())
-        shares, batch_s = time_shares(self._demands), cost.predict(cost.max_batch, 0)
-        bought = self._bids.shares(shares, self._demands, cost.max_batch / batch_s)
-        batches = round_batches(bought, batch_s)
-        share, checks = min(shares[worker], 1 / batches), min(bought[worker], 1 / batches)
-        by_size_s = cost.per_sequence_s / checks, cost.per_token_s / checks, cost.prefill_token_s / share
+        shares = time_shares(self._demands)
+        batches = round_batches(shares, cost.predict(cost.max_batch, 0))
+        share = min(shares[worker], 1 / batches)
+        by_size_s = cost.per_sequence_s / share, cost.per_token_s / share, cost.prefill_token_s / share
         return Terms(
-            slots=max(round(cost.max_batch * batches * checks), min(cost.max_batch, 2)),
+            slots=max(round(cost.max_batch * batches * share), min(cost.max_batch, 2)),
             costs_s=(cost.fixed_s * batches, *by_size_s),
             most_prefill=max(int(min(cost.most_prefill, self._verifier.max_batch_tokens * batches) * share), 1),
             share=share,

@@ -141,7 +141,7 @@ class SharedVerifier:
         start, self._ended_at = max(submitted_at, self._ended_at), verified.end
         done(replace(verified, start=start))
 
-    def review(self, now: float, sessions: int, guests: int, price: Callable[[], float | None] = lambda: None) -> None:
+    def review(self, now: float, sessions: int, guests: int) -> None:
         """Call at each tick."""
         if self.asked_at is not None or now < self._review_at:
             return
@@ -157,8 +157,7 @@ class SharedVerifier:
         prefill = min(sum(self.prefill.queue.tokens(rank, chunk) for rank in PRESSING) / chunk, 1.0)
         bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
         wanted = budget.wanted_limits(now)
-        load = max(sessions, 0), guests, room, wanted
-        self._port.demand(Demand(*load, probe, budget.refusals, prefill, bears, price()))
+        self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears))
 
     def adopt(self, terms: Terms) -> None:
         """The room for sessions that it has admitted is never given up."""

@@ -85,9 +85,6 @@ class Flow(Controller):
             return min(count, self.cost.max_batch - 1)
         return count
 
-    def slot_price(self) -> float | None:
-        return self.market.slot_price
-
     def outbidding(self, now: float, prices: Floats | float) -> Flags:
         return self.rested(now) & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
 
