@@ -63,3 +63,29 @@ Rule 6 was tried on a hub of four cells that dies beside three ordinary servers,
 
 Where cells moved, the standbys' verifiers gave part of those tokens. Half of that rush, 4,000 phones on one core, gave 15,208 tokens/s and a longest wait of 1.36 s.
 Six more rushes ran on a host that withheld two thirds of the CPU, and all were late, by up to 7.1 s. There a front took 0.3 to 0.8 s over one turn of its loop.
+
+Four more rushes of 6 s ran on two quiet cores, with rule 6. None was late.
+
+| | Tokens/s, 3 to 8 s after the rush | Longest wait | Moves |
+| --- | --- | --- | --- |
+| As it was | 37,432; 25,439 | 1.86; 1.97 s | 1; 1 |
+| The front puts off full collections, and sizes its table of files at its start (not kept) | 25,717; 24,957 | 1.94; 1.54 s | 0; 0 |
+
+Both moves were for a disk that had "stalled" for 0.5 s, in a worker whose ticks ran 60 to 80 ms late. A write's delay now leaves out five such steps (d77d325). That has not run on real processes, and two runs each say little of the front.
+
+## An heir that is short of CPU
+
+A hub of three cells of 755 riders died for 10 s beside seven ordinary stations, each held to one core, with caches and lending. Each row is one real run of 48 s, made while slices followed bids.
+
+| | The first heir leads | Its ticks run late by | Late turns | Slowest resume | All cells are home after |
+| --- | --- | --- | --- | --- | --- |
+| The same standbys for every cell | 1,631 | 142 ms | 24 | 5.14 s | 29 s |
+| That, with rests | 1,631 | 96 ms | 1 | 5.15 s | 22 s |
+| Rests, and [different heirs](hub.md#heirs) | 875 | 13 ms | 0 | 4.61 s | 18 s |
+
+The lateness was worst after the home had returned, while it caught up. I did not find which part of that work costs the most.
+
+## A late process's heartbeats
+
+The simulated test came to fail again as other work grew. Each link was spoken to at every second round, and a late process's rounds are long. So refused phones asked for relays, which took over a quarter of its time.
+It now speaks at every round once its ticks are 0.1 s late, and its lateness fell from 0.3 s to 0.06 s. Rests had only added to those waits, so they now shrink from that point on (d77d325).

@@ -33,7 +33,7 @@ Only the rows with figures were built. The others lost on paper.
 | Who measures the cost? | The owner. Workers get its fit, scaled by their share. | Each worker timing its own slices. The others' time would look like a fixed cost, which rewards long drafts, and a new worker's probes would delay the rest. |
 | Who counts the cache? | Each worker, within room that the owner moves between them. The owner holds a prefix once, and skips a second worker's prefill of it. | One account in the owner. Every plan would need a round trip. |
 
-Slices start from sessions, and [then follow the cells' bids](#slices-that-follow-bids). That gives every cell the same round of turns, as one planner did, and makes the workers' admission tests add up to the verifier's.
+Slices follow sessions, since [following the cells' bids lost](#slices-that-follow-bids). That gives every cell the same round of turns, as one planner did, and makes the workers' admission tests add up to the verifier's.
 
 ## What each change gained
 
@@ -93,7 +93,7 @@ The second row suggests that eight workers that are short of CPU fail as two do,
 
 ## Slices that follow bids
 
-Each worker names its cells' price for a slot, and the owner moves slots from cheap workers to dear ones (`verifier/bids.py`, 5cc5380). A cell sells nothing while its riders get under 5 tokens/s, and bids count for less as the verifier fills, so admission is unchanged.
+This was built (`verifier/bids.py` in 5cc5380), and then reverted. Each worker named its cells' price for a slot, and the owner moved slots from cheap workers to dear ones. A cell sold nothing while its riders got under 5 tokens/s, and bids counted for less as the verifier filled.
 These are simulated hubs of four cells and about 1,200 phones, on 48 slots in 10 ms, for one seed. Each entry is tokens/s, and then the slowest 5%.
 
 | | Poor and good drafters, in equal cells | The same, with 800, 200, 100 and 30 phones | Alike, with 800, 300, 60 and 10 |
@@ -101,12 +101,16 @@ These are simulated hubs of four cells and about 1,200 phones, on 48 slots in 10
 | One process | 12,162; 4.2 | 9,789; 4.1 | 13,778; 4.9 |
 | All in one auction, scaled up from five sixths | 12,266; 4.2 | 10,505; 4.0 | |
 | Slices by sessions | 11,920; 4.0 | 9,908; 4.1 | 13,069; 4.9 |
-| With slots rounded, and not rounded down | 11,849; 4.0 | 10,073; 4.1 | 13,552; 4.9 |
+| **With slots rounded, and not rounded down** | 11,849; 4.0 | 10,073; 4.1 | 13,552; 4.9 |
 | Bids, with no guard | 12,766; 2.4 | 10,574; 3.5 | 13,584; 4.9 |
 | No sale while the cell's floor is under 5 | 11,934; 3.9 | 10,099; 4.1 | |
-| **No sale while its mean rate is under 5** | 12,372; 3.6 | 10,462; 3.6 | |
+| No sale while its mean rate is under 5 (5cc5380) | 12,372; 3.6 | 10,462; 3.6 | |
 
 So bids gain 4% where cells' phones differ, and the slowest pay a tenth for it. Where only the sizes differ, sessions were already the right measure. Unguarded bids beat one auction only by letting a poor cell lower its floor.
+
+**Why it lost.** Those hubs had no cache, trees or lending. With bids, a shortened `hub-lost` on real processes refused 29,985 requests and gave 49,774 tokens/s, where a run at 505ca84 refused 361 and gave 55,392.
+An eighth-size simulation gave 7,848 tokens/s and 767 refusals with bids, and 8,532 and none without. The cells that sold slots reached their limit of seats, since a worker admits by the slots that it has now. I had thought that leaving each session a turn every 0.5 s would prevent that.
+A next try should admit by the share of its sessions, and keep helpers' prices out of the one that a worker names. `hub-lost` has not run on real processes since the revert.
 
 I had expected more from a shorter queue of slices. But a quarter-size `hub` gave 19,428 tokens/s with rounds of three batches, 19,496 with two and 18,792 with one, and a lone cell with the same slots a phone gave as much as 19,600.
 So the rota costs 1%, and calling workers just in time was not built. The rest of the way to the ceiling is the controller's.
@@ -126,12 +130,24 @@ The first few hundred seeds found no wrong or lost text. Four were late. In two,
 Seeds 319 and 338 waited 2.5 and 2.4 s on a verifier that had slowed to 600 ms a batch. They pass since the heirs changed, and were not traced. Looking for them showed that simulated workers began before their verifier was measured, which real ones never do.
 With that mended, workers on batches of 600 to 750 ms kept the 2 s in eight small hubs, but waited 1.4 to 2.0 s where one process waited 1.0 to 1.3. A slice that misses a batch waits for a whole one more.
 
+## The latest runs
+
+Each ran once on 32 quiet virtual cores. `hub` was cut to 35 s, so its goodput is over 10 s, and the bench's own checker found every promise kept. The crowd ran 7 to 32 ms late at p99.
+
+| | Tokens/s | Slowest 5% | Longest wait | µs of CPU a token |
+| --- | --- | --- | --- | --- |
+| `hub`, at 505ca84; with bids | 72,895; 72,529 | 4.8; 4.8 | 0.87; 0.84 s | 61; 62 |
+| `hub --secure`, with bids | 71,589 | 4.5 | 0.91 s | 65 |
+| `hub-lost`, cut to 50 s, before its fault, at 505ca84 | 55,392 | 3.0 | 1.87 s; resumed in 3.8 s | 80 |
+
+The verifier of `hub` never idled, so the aim of 78,500 needs better drafts. That of `hub-lost` was busy for 54% of the run, which includes its 8 s of death, with half a drafted token in a turn. Its four workers took 70% of a core each.
+
 ## What is still short
 
 - **`hub-lost`,** shortened, gave 53,301 and 52,778 tokens/s before its fault, against a goal of 65,000. Every rider resumed, within 3.1 and 2.4 s. Simulated, it gives 66,700 with workers and 74,100 in one process.
   Its riders have a turn each 120 ms, so a 30 ms slice probably costs them more than the hub's.
 - **A tiny cache** still [costs workers a tenth or more](bugs/workers-with-long-prompts.md).
-- **Two cores** are [still late in a very quick rush](cpu-in-admission.md#on-real-processes).
+- **Two cores** have [no slack in a very quick rush](cpu-in-admission.md#on-real-processes).
 - **An identity provider's tokens** have not been measured on a full hub. Those of `--secure` come from the fleet's secret. **`strong-station`** is one cell, whose process fills its core.
 - **CPU** is 60 µs a token, against a goal of 40. No work was done on the cost of a turn.
 - **A plug-in's tokenizer** does not read ahead on a standby with workers, so its inherited replies wait for their counts.

@@ -19,7 +19,7 @@ Admission opens again in each lull, so one worker grew until a round of its turn
 
 ## The fix, and what is left
 
-[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. That page has the runs. The whole scenario keeps every promise on two cores, but a rush of 6 s can still be late.
+[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. That page has the runs. The whole scenario keeps every promise on two cores, but a rush of 6 s leaves no slack, and was late on one core.
 
 ## The test
 
