@@ -56,6 +56,33 @@ It ran at 17224f3. A run in the simulator with a twentieth of the riders took ha
   Its phones had their first token 1.3 s after the census.
 - **A cell that lost both standbys** had eleven waits of up to 2.18 s.
 
+## Coming back from the district's power cut
+
+The simulator shows the same once it charges for CPU. It had ten servers, with s6 dead. After 10 s without power s0, s2 and s3 started within 1.4 s, and s1 after 3 s, at 10 µs a call against their 3.
+The last rider's first token, in seconds from the repair, on two seeds:
+
+| | Cell 0 | Cell 1, whose home is s1 | Longest wait in the cell that lost its followers |
+| --- | --- | --- | --- |
+| Before | 5.00, 5.45 | 5.59, 5.90 | 1.37, 1.35 |
+| Calling all further candidates (65cc7857), and dark cells first (3d1e4be2) | 4.60, 4.98 | 5.20, 5.27 | 0.75, 0.73 |
+| Those, and prefill while waiting (de5826e2) | 4.64, 4.53 | 5.16, 5.13 | 0.75, 0.73 |
+
+The first change acts only at the cut and the second only after the repair, so the last column is the one's gain and the others are the other's. **A server that is so slow still misses the 5 s.**
+
+- **The cell that lost its followers** waited 0.6 s for them, called the next candidate, which had no power either, and waited 0.6 s more. It now calls all the rest at once, and keeps the first in its order that answers.
+- **Dark cells first.** A primary's call says whether it has all of its standbys in step. For 5 s from its start, a server with a dark cell hears such calls but does not join, and lends nothing to the healthy cells of which it has copies.
+  To those cells it is only a server that is down a little longer. The price is that its own cell, if another has taken it over, comes home up to 5 s later. Their lists still walk through the servers afterwards.
+- **From the census to the first token** I suspected the phones' redial, or vouching. In the simulator it was 0.1 to 0.2 s to list standbys, and then mostly cold prefill, on a verifier that had been idle for seconds.
+  A home now warms its running replies from its own disk, as it would for another primary. With eight riders and a recovery that waited 3 s, the last token came 0.06 s after the cell was served, and not 1.68 s.
+  It gains little where the home is itself the last to start. Prefilling only the operator's prefixes gained 0.12 s, and was not committed.
+- **The start** is nearly all imports: 1.2 to 1.4 s of CPU on a busy machine, with about a fifth each in numpy and aiohttp, which a recovery needs. Opening a folder of 2 MB took 0.08 s, and a large one was not timed.
+  Importing the admin port later would save about 6%, and stall the loop during the census, so I left it. The front no longer imports numpy, which took its imports from 0.45 to 0.29 s (5f45f56f).
+
+On real processes, ten servers, etcd and 250 phones shared eight cores, with the same faults but for a cut of 6 s and no slow server. In alternate runs all had resumed after 4.40, 4.24 and 3.48 s before, and 3.35, 4.02 and 3.11 s with all four changes.
+The phones ran 49 to 125 ms late at p99, and the ranges overlap. No change was timed alone there.
+
+Not tried: a recovery gives its last candidate 0.5 s from the newest answer, even if that one died minutes before the cut. Servers that kept their power know as much, and could say so.
+
 ## The second run
 
 The question is whether the hub's crash and the power cut now keep their times on the same machines, where a server has two slow cores. The simulator charges only a guess at that cost, and one machine cannot carry the crowd.

@@ -13,6 +13,9 @@ On one busy machine, `district-power-cut` [resumed after 7.5 and 12.1 s](../site
 
 One candidate was dead, so both cells needed a server whose host withheld 40% of its CPU. It answered after 3.5 s, and took three healthy cells' copies while it claimed its own.
 
+A restarted server now [sees to its dark cells first](../metro.md#coming-back-from-the-districts-power-cut), and a cell that loses its followers calls every other candidate at once.
+In the simulator, a server that starts after 3 s with a third of the others' speed still takes 5.2 s.
+
 ## The test
 
-None. The simulator resumes `district-power-cut` in 2.1 s.
+`tests/sim/test_dark_cells_first.py` holds the order of the work, and none holds the 5 s with so slow a server. The simulator resumes `district-power-cut` in 2.1 s.
