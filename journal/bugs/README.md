@@ -7,6 +7,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | open | `chaos`, seed 41000219 |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | open | [the metro of 40 stations](../metro.md) |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | open | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
