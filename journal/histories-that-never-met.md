@@ -56,3 +56,5 @@ That promise failed once in 40,000 histories, where a deposed primary restamped 
 Seven of its stored histories had caught their mutants by cutting a prefix or by an unrecorded line, and were replaced. `tests/sim/test_wrong_dates.py` and `test_forgotten_epoch.py` run the real code.
 
 On the new rules, 238 seeds of `chaos` from 30000000 and from 30000300, and 373 of `restores` from 31000100, had no failure about text. Two hubs were late (30000042 and 30000092), and were also late with these rules taken out.
+
+With the line for two lost processes, 500 seeds of `wavering` from 41000000 had no failure. An unfinished run of `first` found [a fault of drains](bugs/drained-server-is-listed-unawares.md), which shows without that rule too.

@@ -106,7 +106,7 @@ d205c5a changed the bench: on 32 cores, its phones now run in 16 processes at mo
 | A bad bit in a header cost every session | `test_any_damage.py`, also with no other copy; and each byte of an old folder's header in `test_steps.py` |
 | A program that read the folder kept expired text there | `test_expired_text_leaves_the_files_that_another_program_has_open`, which also reads the open files. It has no riders, but the folder's files take no lock that could delay one. |
 
-## From de69f1c to 17f574d3
+## From de69f1c to b0f1d039
 
 Every change to an existing test, judge or stand-in was read, but for the report's and the staged runs' plumbing. No packaged scenario changed. Faults were planted only where the table says so.
 
@@ -136,9 +136,10 @@ Its test of a sleeping primary had only one sleeper. With a standby asleep besid
 | d4106c46 | One batch may prefill a notice twice. | It pays for both, and sessions must still differ. |
 | 51c4b25e | An estimate may reach 3.19 s, where it was 3.11 s. | The product's margin changed, and both tests still kill the primary and hold it to 5 s. The old tables have twins in `tests/pool`, with new figures. |
 | 5eee2ba2 | With no floor the slowest phones may get 2 tokens/s, where it was 1.7, and 1.5 before that. | This is only the contrast. The floor must still give 3.1, so one that does nothing fails. |
-| After 17f574d3 | A primary is killed 3 s after the store's return, and not as soon as the cell is whole. | For about 0.1 to 0.5 s its standbys have not seen the record change. A loss then needs a recovery, as the manual says. |
+| 4e6c0235 | A primary is killed 3 s after the store's return, and not as soon as the cell is whole. | For about 0.1 to 0.5 s its standbys have not seen the record change. A loss then needs a recovery, as the manual says. |
 | 5fbae919, 9ea73226, d05bb05e | A refused server may leave an empty store, either standby may be the heir, and a test waits until its cell is home. | None of them was the fault that its test is for. |
 | a820b6b7 | A mutant now removes two conditions together. | One alone has a new history. The other, `dropped` in `Site.to_name`, is no longer caught by its old one, and now matters only for a server that has left the fleet. |
+| d9962a79, b7ddf9ef | An expected failure has its mark again, and the tests of bids went. | It had that mark at de69f1c, and its bug is still listed. The bids went too. |
 
 ### As strict, or stricter
 
@@ -148,5 +149,5 @@ Its test of a sleeping primary had only one sleeper. With a standby asleep besid
 | 3aa41418 | The model follows the product. With that rule taken out of the product, `test_forgotten_epoch.py` fails. |
 | 14b68245, 87458dcc, 505ca84c | A restored store that kept an erasure now binds, a storm spares less, and a lost worker earns time only for its own cells. |
 | 17955a48 | A whole history is judged as before. Parts must give its report, and seven planted faults are found in them, but they cannot set a verifier's batches beside the phones' times. So they miss a deposed primary that goes on checking, and lending where there should be none. |
-| 3bbe952f, f9149264, c81d7016, d0a13a5d, affc625f, e6b8c8c7 | New rules, each with its own tests. A first token's time now includes fetching the notice. |
+| 3bbe952f, f9149264, c81d7016, 4c9224d9, d0a13a5d, affc625f, e6b8c8c7 | New rules, each with its own tests. A first token's time now includes fetching the notice. |
 | fb63257f, 54e8cc4c | Read again, with the verdicts above. |
