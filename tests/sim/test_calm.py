@@ -2,11 +2,9 @@
 
 from collections import Counter
 
-import pytest
 from simulated import fleet, longest_gap_s, running
 
 from draftcell.cell.node import Node
-from draftcell.engine import scheduler
 
 CACHED = {"max_batch": 4, "fixed_ms": 20, "prefill_token_ms": 0.05}
 
@@ -31,20 +29,6 @@ def test_idle_servers_and_busy_ones_with_caches_tick_half_as_often_until_a_stand
     ticks.clear()
     sim.run_for(0.2)
     assert ticks["s0"] >= 9
-
-
-@pytest.mark.parametrize(
-    ("riders", "max_batch", "late", "spaced"),
-    [(60, 4, False, True), (60, 4, True, False), (5, 4, False, False), (400, 50, False, False)],
-)
-def test_only_small_writes_in_a_long_round_are_spaced(monkeypatch, riders, max_batch, late, spaced):
-    if late:
-        monkeypatch.setattr(scheduler, "LONGEST_WAIT_S", 0.1)
-    sim = running(riders, max_batch=max_batch, fixed_ms=25, for_s=3)
-    batches = sim.primary().node.resources.loop.runner.meter.seconds
-    count = batches.count
-    writes_a_batch = writes_in_two_seconds(sim)["s0"] / (batches.count - count)
-    assert writes_a_batch < 0.6 if spaced else writes_a_batch > 0.95
 
 
 def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in():

@@ -3,7 +3,6 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from math import inf
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.ports import Clock, Timer
@@ -14,9 +13,6 @@ from draftcell.replication.primary import Primary
 
 GATHER_S = 0.004  # what happens between batches shares a write
 BATCH_NEAR_S = 0.035  # in a busy cell it shares the next batch's, if that ends so soon
-# A write costs four servers as much as a few dozen turns do. So smaller ones are spaced, by a part of the riders' wait.
-WORTH_A_WRITE, SPACING_PART, MOST_SPACING_S = 48, 1 / 8, 0.06
-SMOOTHING = 0.1
 
 
 @dataclass(slots=True)
@@ -39,7 +35,6 @@ class Outbox:
         self._clock = clock
         self._next_batch_at = next_batch_at
         self._timer: Timer | None = None
-        self._wrote_at, self._spacing_s = -inf, 0.0
 
     def close(self) -> None:
         if self._timer is not None:
@@ -70,18 +65,6 @@ class Outbox:
         self.add_message(connection, message)
         self._flush_at(self._write_at(self._clock.time()) + GATHER_S)
 
-    def pace(self, mean_wait_s: float, late: bool) -> None:
-        """For the turns that have just been added. If any is `late`, the next write waits for nothing."""
-        self._spacing_s += SMOOTHING * (min(SPACING_PART * mean_wait_s, MOST_SPACING_S) - self._spacing_s)
-        if late:
-            self._wrote_at = -inf
-
-    def flush_turns(self, now: float) -> None:
-        if self._spaced_at() <= now:
-            self.flush()
-        elif self._wants_write():
-            self._flush_at(self._spaced_at() + BATCH_NEAR_S)
-
     def flush_soon(self, now: float) -> None:
         if (write_at := self._write_at(now)) == now:
             self.flush()
@@ -92,18 +75,15 @@ class Outbox:
         self.close()
         if self._wants_write():
             self._held.append(self._next)
-            pieces, self._pieces, self._next, self._wrote_at = self._pieces, [], Release(), self._clock.time()
+            pieces, self._pieces, self._next = self._pieces, [], Release()
             self._primary.write(pieces, self._release)
 
     def _wants_write(self) -> bool:
         return bool(self._pieces or self._next.links or self._next.afterwards)
 
-    def _spaced_at(self) -> float:
-        return self._wrote_at + self._spacing_s * (len(self._pieces) < WORTH_A_WRITE)
-
     def _write_at(self, now: float) -> float:
-        batch_at, at = self._next_batch_at(), max(now, self._spaced_at())
-        return batch_at if at < batch_at < at + BATCH_NEAR_S else at
+        batch_at = self._next_batch_at()
+        return batch_at if now < batch_at < now + BATCH_NEAR_S else now
 
     def _flush_at(self, when: float) -> None:
         if self._timer is None:

@@ -5,7 +5,6 @@ from collections import deque
 import numpy as np
 
 from draftcell.control.base import Outcome, Room
-from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags
 from draftcell.engine.acks import Acks
 from draftcell.engine.deadlines import Deadlines
@@ -229,10 +228,7 @@ class CellScheduler:
             else:
                 seat.settle()
         if outcomes:
-            self.deadlines.served(numbers := [seat.number for seat in gained])
-            waits_s = [now - self.meter.served_at[number] for number in numbers]
-            late = max(waits_s) > LONGEST_WAIT_S or self.deadlines.leaving or self.deadlines.tight
-            self.outbox.pace(sum(waits_s) / len(waits_s), late)
+            self.deadlines.served([seat.number for seat in gained])
             saved = self.controller.estimates.links.saved
             self.outbox.when_saved(lambda: saved(self.meter.acknowledged(now, outcomes)))
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
@@ -245,10 +241,8 @@ class CellScheduler:
 
     def save(self, now: float) -> None:
         """Start the write that releases the acks, and any orders that do not wait for one."""
-        if self._write_orders(now):
-            self.outbox.flush()
-        else:
-            self.outbox.flush_turns(now)
+        self._write_orders(now)
+        self.outbox.flush()
 
     def tick(self, now: float) -> None:
         if self._write_orders(now):
