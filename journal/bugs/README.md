@@ -7,6 +7,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | open | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | open | `chaos`, seed 41000219 |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | open | [the metro of 40 stations](../metro.md) |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | open | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |

@@ -15,7 +15,7 @@ Two cells of 755 riders went to one server of two cores, though another standby 
 ## The fix, and what is left
 
 A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md). The metro has not been run since.
-A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s.
+A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s, and [on one real core](../cpu-in-admission.md#an-heir-that-is-short-of-cpu).
 
 ## The tests
 
