@@ -3,7 +3,7 @@
 ## The problem
 
 The goals were 25 µs of CPU a token on `rush-hour`, 40 on `hub`, 28,000 tokens/s on `strong-station`, and a fifth of a core for a quiet station. [Two earlier rounds](primary-cpu.md) had looked at one busy cell with no cache.
-A metro is mostly the opposite: small cells with caches, whose servers each follow three other cells and lend to their neighbours. **None of the goals was shown to be met.** Together the changes here save a quiet station 16% of its CPU, and a metro's 11%.
+A metro is mostly the opposite: small cells with caches, whose servers each follow three other cells and lend to their neighbours. **None of the goals was shown to be met.** Together the changes here saved a quiet station 16% of its CPU, and a metro's 11%. One of them, the spacing of writes, then lost and was removed, and those figures were not measured again without it.
 
 ## Where the time goes
 
@@ -54,7 +54,7 @@ So that goal needs the whole turn, the front's too, to be four times as cheap. O
 | Change | What it does |
 | --- | --- |
 | Calm ticks (e4a02030, 2c7a6114) | Only a busy server with no cache ticked every 40 ms, and none in a fleet of over four, since a spare's election never ends. Now any calm server does. Heartbeats go out ten times a second, and not at each tick. |
-| Spaced writes (05e3c545, 111ced13) | A write of under 48 pieces comes no sooner after the last than an eighth of the riders' usual wait, or 60 ms. One with a late turn, or before a handover, waits for nothing. |
+| Spaced writes (05e3c545, 111ced13), **since removed** (20d80304) | A write of under 48 pieces comes no sooner after the last than an eighth of the riders' usual wait, or 60 ms. One with a late turn, or before a handover, waits for nothing. |
 | The cache's account (aebcffeb) | It copied each reply four times a turn, to see whether the cached text was the same. It now compares the last turn's tokens. |
 | The stand-in's cache (591a3daa) | It cut each request into parts at every turn. Its checks are the same. |
 | The outbox (59c54391), and cancelled timers (59bc18e9) | No table of links for each ack, and no wake-up for a timer that was cancelled |
@@ -72,6 +72,10 @@ In the simulator, on the quiet stations for 45 s:
 | Calm ticks | 6,335 | 4,840 | 2,766 | 0.98 | 1.03 |
 | And spaced writes, before their smoothing | 6,336 | 3,410 to 3,521 | 2,798; 2,880; 2,794 | 1.03 to 1.04 | 1.07 to 1.09 |
 
+That looked free, but the quiet stations hide the cost: their drafts are short, so a phone has time to spare. On a small `rush-hour`, whose batches are small and whose drafts are long, spacing took goodput from over 763 tokens/s
+to 756, and the slowest riders lost too. So it was removed. It had spared a quiet station about 30% of its writes. It hardly applies to the other scenarios here, whose writes are large or whose rounds are short.
+
+With calm ticks on servers that have caches, an heir refuses some of its own riders in `test_long_neighbours.py`. Without them that one seed passes.
 A first form of the calm ticks took a helper for idle while it prefilled newcomers' texts. In one test, 44 riders were then admitted where 53 had been. With that mended, ten seeds of it admitted 332 in all, against 356 with neither change.
 
 ## On real processes
