@@ -59,8 +59,11 @@ def test_it_keeps_a_removed_cells_copy_for_as_long_as_that_could_be_put_back(put
     with pytest.raises(UserError, match="cell 0 has left its fleet file"):
         machine.node.discard()
     if put_back:
-        for start in [sim.faults.inject("wipe", sim.machines[name]) for name in holders(sim) if name != "s0"]:
+        others = [sim.machines[name] for name in holders(sim) if name != "s0"]
+        for each, start in [(each, sim.faults.inject("kill", each)) for each in others]:
+            del each.folder.contents[0]  # a wipe would also take all three copies of the next cell's latest token
             start()
+        assert holders(sim) == ["s0"]
         sim.reload(fleet)
     sim.run_for(8 if put_back else 17)
     machine.node.discard()
