@@ -187,6 +187,31 @@ Two more runs at 6de633f, with 17 mixed rounds and 54,270 tokens, found nothing.
 
 Not tried: unsynced writes, wrong dates, partitions, an upgrade from 860d88a, a cell removed for longer than the retention, and the JavaScript client. Workers and upgrades ran the stand-in, which does not waver.
 
+## Storms on sites, engines and applied settings
+
+Another model read the disk on site, engines, forgotten histories, `apply`, `restart` and notices for holes, and built a history for each on real servers and one etcd member. It mended all but the first itself, each with a test that failed first.
+
+| History | Result |
+| --- | --- |
+| A site's disk misses its removal. The home is restored from before that, and both start while cut off. | **Two primaries**, and a lost reply. A site is now dropped on both machines' word, or the operator's. |
+| The home is restored from before `retention_s` was lengthened, and starts while cut off | **Four of four replies expired.** A primary now takes its standbys' retention if that is longer. Two such old disks still do it. |
+| A first `apply` with a shorter retention, while every server is down | **Six of six replies expired**, with no `--deleting`. It is now refused. |
+| A caller names another API key's `previous_response_id` | **It got that conversation.** An id now counts only for its own key. |
+| An edit shortens the retention (simulated) | **The current notice expired** at 2 of 50 moments |
+| `restart` for one server, and within 0.1 s for another | **Both of one cell went together**, twice of twice. Undoing a `switch-model` also stopped on a false alarm. |
+| Other keys and salts; shared text after `erase`; recall after `erase`, four times with paused servers | Held |
+| The store's settings are read, replayed, renamed or signed with no secret | Held |
+
+The storms found nothing more. Sixteen runs at loads of 15 to 60 had 1.2 million tokens, 2,108 moves, 4,329 vouches and 157,549 checks of a session against the read-back. No wait was judged.
+Their rounds were 55 `backhaul`, 33 `naming`, 31 `oldsite`, 15 `unheard`, 7 `burnt`, 55 `switch`, 28 `rival`, one upgrade from 6b1ba53, and 45 of older kinds. Three runs had hubs with a site disk.
+
+Four runs reported faults that were the tester's. One gave a site disk workers, and two had too few servers for their storm. In one a handover marked a read-back's rows as not whole, and the checker called 802 replies missing. All of their prompts were on five disks.
+The storms were not tried against planted bugs, but the same checker reported the three losses above.
+
+A simulated `lost` from while the disk on site was being built was replayed. The last copy had rightly gone with its removed cell, and the storm then put a short backup over the last note of that. The storm spares a last copy but not a last note, so it may raise that alarm again.
+
+Not tried: wrong dates, unsynced writes, engines whose replies begin alike, a plug-in that changes while its server runs, a station with no verifier, and a request's notice across a failover.
+
 ## After the last fixes
 
 A short check at 3c30dc4, which has the final source, had no wrong or lost token. It gave no verdict for each row.
