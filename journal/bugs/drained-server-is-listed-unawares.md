@@ -1,6 +1,6 @@
 # A draining server can call itself drained while the record lists it
 
-State: open
+State: partly fixed
 
 Found by: `chaos`, seed 41000219 of the fleet `first`, at 17f574d3
 
@@ -13,8 +13,10 @@ The storm had rolled back both other disks, so 8 shown tokens were lost. With so
 
 Once its primary is lost, `Replica.spare` goes by the newest record that the server has seen. Its election has not yet read the store, which takes about 20 ms in the simulator, and longer if the store is down.
 
-A server that was in step could count as needed until that read. That was not built, and would still miss a swap that lands after the read.
+## The fix, and what is left
+
+A server that was in step now counts as needed until that read. It still misses a swap that lands after the read, as one can through a slow store.
 
 ## The test
 
-`tests/sim/test_listed_unawares.py` is expected to fail.
+`tests/sim/test_listed_unawares.py` shows the fix, and has an expected failure for the late swap.

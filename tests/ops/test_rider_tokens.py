@@ -130,6 +130,20 @@ def test_a_failing_provider_costs_no_key_and_unknown_keys_do_not_flood_it(tmp_pa
         asyncio.run(run())
 
 
+def test_a_reload_has_withdrawn_a_key_from_memory_and_disk_when_it_returns(tmp_path):
+    async def run():
+        credentials = trusting(tmp_path, key_set(OLD))
+        keeper = Provider("a", credentials.riders, tmp_path)
+        (await keeper.prepare(source.settings))()
+        source.document = key_set(NEW)
+        (await keeper.prepare(source.settings))()
+        assert credentials.subject("phone", OLD.token()) is None
+        assert NEW.jwk["x"] in (tmp_path / FILE_NAME).read_text()
+
+    with provider(OLD) as source:
+        asyncio.run(run())
+
+
 @pytest.mark.cluster
 def test_keys_are_rotated_and_outlast_an_outage_with_a_power_cut(tmp_path):
     def ask(token):

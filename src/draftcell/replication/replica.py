@@ -43,6 +43,8 @@ class Replica:
         role, record = self.role, self.record
         if isinstance(role, Primary) or (role.streaming and not role.lost):
             return False
+        if role.in_step and role.lost and not (self.election and self.election.newest):
+            return False  # its primary may have listed it, and died before saying so
         if record is None:
             return self.election is not None and self.election.spare_since is not None
         return self.context.me.name not in record.holders

@@ -43,6 +43,8 @@ class Provider:
         self._path = folder / FILE_NAME
         self._kept: Kept | None = None
         self._problem = ""
+        self._asked_at = -inf  # for the keys in use
+        self._writing = asyncio.Lock()
 
     def start(self, settings: RiderSettings | None) -> None:
         """A start never waits for the provider, which the same power cut may have taken down."""
@@ -60,6 +62,7 @@ class Provider:
         """Returns what puts these settings in use. An outage stops only a reload that names a new provider."""
         keys, before = {}, self._keys.settings
         if settings and settings.is_url and settings == before:
+            await self._refresh()  # so that a withdrawn key is gone when the reload returns
             return self._keys.wanted.set
         if settings and not (keys := read_keys(await _fetch(settings), settings)):
             raise UserError(f"{settings.jwks}: {NO_KEY}")
@@ -90,15 +93,17 @@ class Provider:
             keys = read_keys(document := await _fetch(settings), settings)
         except UserError as error:
             return f"checking riders' tokens with the {len(self._keys.keys)} keys that it had: {error}"
-        if settings is not self._keys.settings:  # a reload came in between
+        if settings is not self._keys.settings or asked_at < self._asked_at:  # a reload came in between
             return ""
+        self._asked_at = asked_at
         self._keys.use(settings, keys, asked_at)
-        if settings.is_url and (kept := Kept(settings.jwks, document)) != self._kept:
-            try:
-                await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(kept))
-            except OSError as error:
-                return f"cannot keep the identity provider's keys in {self._path}: {error.strerror}"
-            self._kept = kept
+        async with self._writing:
+            if settings.is_url and (kept := Kept(settings.jwks, document)) != self._kept:
+                try:
+                    await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(kept))
+                except OSError as error:
+                    return f"cannot keep the identity provider's keys in {self._path}: {error.strerror}"
+                self._kept = kept
         return "" if keys else f"{settings.jwks}: {NO_KEY}"
 
     def concerns(self) -> Iterator[Concern]:
