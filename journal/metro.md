@@ -86,3 +86,23 @@ Not tried: a recovery gives its last candidate 0.5 s from the newest answer, eve
 ## The second run
 
 The question is whether the hub's crash and the power cut now keep their times on the same machines, where a server has two slow cores. The simulator charges only a guess at that cost, and one machine cannot carry the crowd.
+
+It ran at 0f76539, on 60 new machines. That commit had slices by bids and spaced writes, which were both taken out later.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Tokens/s from 40 to 80 s; in the whole run | 184,644; 163,378 | 180,310; 166,523 |
+| From 40 to 80 s: the slowest 5%; the first token at p99; refusals | 6.4; 0.78 s; none | 5.9; 0.83 s; none |
+| Exact, Saved, Once | Held | Held |
+| Slowest resume: the hub's crash; the cut-off station; the power cut | 3.28; 1.21; **7.02 s** | 2.17; 1.23; 4.95 s |
+| Waits over 2 s outside failovers; the longest | **777; 5.42 s** | None; 1.82 s |
+| Dark cells | None | **One, for 17 s** |
+| Phones refused at some time | 1,284 | 340 |
+| An ordinary server's main process, in cores: median and range | 0.47 (0.32 to 0.79) | 0.44 (0.33 to 0.75) |
+| Cores withheld from such a server: median and most | 0.00 and 0.12 | 0.04 and 0.41 |
+| Requests to etcd, a second | 200 | 145 |
+| Load late at p99: phones; shapers | 12; 16 ms | 11; 12 ms |
+
+The hub's three cells went to three servers, and no admitted rider was late. But one heir then admitted no new request in cell 43 for 17 s, until the cell went home, which [fails the run](bugs/late-waits-after-a-hubs-crash.md).
+The power cut held by 0.05 s, which is no slack. One healthy server handed its cell over for 7 s, "as its verifier has hung", which I did not trace.
+So 270 stations have not been run.

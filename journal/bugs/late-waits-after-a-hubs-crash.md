@@ -14,7 +14,8 @@ Two cells of 755 riders went to one server of two cores, though another standby 
 
 ## The fix, and what is left
 
-A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md). The metro has not been run since.
+A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md).
+In [a second run](../metro.md#the-second-run) no wait was late. But one heir admitted no new request in its inherited cell for 17 s, until the hub was back, so that cell was dark. Which test of admission refused them was not recorded.
 A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s, and [on one real core](../cpu-in-admission.md#an-heir-that-is-short-of-cpu).
 
 ## The tests
