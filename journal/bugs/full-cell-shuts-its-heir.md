@@ -99,6 +99,9 @@ Both came with 38f1ac8, and were found in the simulator by taking its parts out 
 
 - **The room for copies is an estimate.** In two runs of the crowded fleet for 200 s, a recovery rose to 2.9 and 3.1 s against a bound of 2.8 s, and crashes at their ends resumed within 3 s. It is not kept during a drain or for 14 s after it, and a helper on 0.3.0 does not say how much it needs.
 - **An heir's own cell still refuses while the inherited text is being copied,** which took about 15 s in the test. After that its riders share what the inherited cell leaves, and some are refused. A test of that is expected to fail.
+  It passed for a while on its own seed, until e4a02030 changed the ticks, but the bug had not gone: at 368b855e it failed on four of seeds 2 to 6, and after 20d80304 on all five.
+  Over those seeds the refusals rose from 57 to 105, and the admissions from 154 to 168. At both commits they began about 13 s after the kill.
+  With no calm ticks on servers that have caches, its own seed passes again, but those five still fail, with 86 refusals and 160 admissions. That was not kept.
 - **A drain to a busy successor with 300 ms batches** can still wait for replies to end, without lending: 10 s on one seed, and 70 s on another that took 50 s before.
 
 ## What failed or was guessed wrong
