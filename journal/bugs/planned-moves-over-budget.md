@@ -55,6 +55,18 @@ The other sessions had used up the checks' allowance, so it took two batches in 
 
 The independent check's `full-pool` had waits of up to 2.7 s in returns home, both at de69f1c and with the plan. It was not run again after this change.
 
+## A return home that never found its moment
+
+The same test later waited 60 s for the move, with the cell shut to new riders. The move's gap was 1.3 s, so it needed a moment when no wait was over 0.6 s. The primary hurried its own turns, but still sent hosted ones at their usual pace, and the longest wait never fell below 0.74 s.
+It began between 2c7a6114 and c81d7016, but the fault is older: 2c7a6114 fails on two of five other seeds. Hosted turns now go at once while a cell is shut for such a move. Drains were left as they were.
+
+| Seed | 147 | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Home after, at 2c7a6114 | 32.4 s | over 60 | over 60 | 19.1 | 52.6 | 27.6 |
+| Home after, with the change | 15.2 s | 11.9 | 12.6 | 18.1 | 11.3 | 18.3 |
+| Longest wait, at 2c7a6114 | 1.52 s | | | 1.58 | 1.77 | 1.46 |
+| Longest wait, with the change | 1.61 s | 1.62 | 1.59 | 1.51 | 1.89 | 1.64 |
+
 ## What is left
 
 Seed 9183 of `benchmarks/random_fleets.py`, with 300 ms batches, waited 2.18 s in a return home at f51281e, and 2.02 s before the ninth change. A text that a helper had checked took two batches of prefill at home, and its turn a third.

@@ -224,6 +224,7 @@ class Service:
         deadlines, handover = self.scheduler.deadlines, self.handover
         deadlines.leaving, self.scheduler.controller.hushed = handover.leaving, handover.hushed
         deadlines.outgrown = self.guard.outgrown
+        self.borrower.pressed = handover.leaving and handover.closing and not (own.draining or deadlines.outgrown)
         deadlines.tight = (handover.tight and self._resources.prefill.needed) or deadlines.outgrown
 
     def _plight(self, now: float, relays: list[str]) -> Plight:
