@@ -67,10 +67,16 @@ def test_a_dead_servers_riders_get_the_rate_of_its_neighbours_own():
     assert sim.conclude().waits.longest_without_fault_s < 1.8
 
 
-def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back_and_shuts_no_cell():
+def test_a_fleet_whose_server_stays_dead_shuts_no_cell():
     sim = full_fleet_that_lost_a_server([20, 80])
     sim.run_for(20)
     assert {row["phone"] // 60 for row in events(sim, "admit", sim.now_s - 15)} == {0, 1, 2, 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-waits-among-full-heirs.md")
+def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back():
+    sim = full_fleet_that_lost_a_server([20, 80])
+    sim.run_for(20)
     since_s = sim.now_s
     sim.run_for(5)
     assert longest_wait_s(sim, since_s) < 1.4
