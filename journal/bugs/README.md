@@ -8,8 +8,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | open | [trying Python 3.14](../cheap-turns.md#python-314) |
-| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | open | `chaos`, seed 41000219 |
-| [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | open | [the metro of 40 stations](../metro.md) |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | open | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
@@ -21,6 +19,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
+| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | partly fixed | `chaos`, seed 41000219 |
+| [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |

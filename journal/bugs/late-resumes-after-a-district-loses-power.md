@@ -1,6 +1,6 @@
 # Replies resume late after several neighbours lose power
 
-State: open
+State: partly fixed
 
 Found by: [the metro of 40 stations](../metro.md)
 
