@@ -81,7 +81,7 @@ def test_tools_and_json_work_on_a_real_cell_and_through_a_failover(runner, tmp_p
         port, prefix = free_ports(), f"trip-help={EXAMPLE / 'system.txt'}"
         command = "up", "--model", SMOL, "--data", tmp_path, "--port", port, "--prefix", prefix
         async with running(*command) as up, asyncio.timeout(280):
-            primary_pid = int(await printed(up, r"s0 +primary .* pid (\d+)"))
+            primary_pid = int(await printed(up, r"s0 .* pid (\d+)"))  # the home, which soon leads if it is late
             async with running("gateway", "--fleet", tmp_path / "fleet.toml", "--port", 0) as gateway:
                 await through_the_sdk(await printed(gateway, r"(http://\S+/v1)"))
             await through_the_example(port, primary_pid)

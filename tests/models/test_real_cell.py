@@ -13,11 +13,11 @@ import pytest
 from model_tools import generate
 from msgspec.structs import replace
 
-from draftcell.lab.cluster.leads import find_leads
 from draftcell.lab.cluster.local_cell import PORTS
 from draftcell.lab.cluster.processes import DRAFTCELL, Ports, running
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.net.admin_client import AdminClient
+from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.phone import Request
 from draftcell.settings import Fleet, load_fleet, save_fleet
 from draftcell.tomlfile import read_toml
@@ -32,6 +32,11 @@ async def printed(process, pattern):
         if found := re.search(pattern, line.decode()):
             return found[1]
     pytest.fail(f"it ended before it printed {pattern}")
+
+
+async def engines_of(admin, servers):
+    statuses = await admin.statuses(servers)
+    return {name: status.engine for name, status in statuses.items() if isinstance(status, ServerStatus)}
 
 
 def free_ports():
@@ -86,13 +91,11 @@ def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner,
         assert (stranger.returncode, stranger.stdout.strip()) == (1, "")
         assert re.fullmatch(r"draftcell: .*tokenizer.*\n", stranger.stderr)
 
-        logs = list((fleet_file.parent / "logs").glob("s?.log"))
-        while not any(re.search("cannot start: .*context 2048.*context 999", log.read_text()) for log in logs):
-            await asyncio.sleep(0.2)
-        await asyncio.sleep(1)
         async with AdminClient(load_fleet(fleet_file)) as admin:
-            lead = (await find_leads(admin, fleet.servers, 10))[0]
-        assert {lead.server, *lead.status.standbys} == {server.name for server in fleet.servers} - {primary}
+            while len(engines := await engines_of(admin, fleet.servers)) < len(fleet.servers):
+                await asyncio.sleep(0.2)
+        returned = engines.pop(primary)  # it counts as another engine, which may check none of the others' replies
+        assert len(set(engines.values())) == 1 and returned not in engines.values()
 
     async def run():
         command = "up", "--model", tiny.name, "--data", fleet_file.parent, "--port", free_ports()
