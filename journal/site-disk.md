@@ -79,4 +79,11 @@ These runs were on real processes with etcd, one of each:
 | A home that is killed while it is cut off | Shared, at a load of 50 | **Resumes of 5.9 s,** before a lone site's wait was halved |
 | Both standbys and the reserve are killed, with 55,702 sessions saved | Eight of its own | Acks stopped for 1.33 s, and the longest wait was 1.84 s |
 
-The rows in bold have yet to be run on quiet cores.
+At fb9dd0c, both scenarios then ran twice with etcd, each on 16 quiet cores, with the load at most 1.7 ms late at p99. Every promise held, by a second checker too, and nobody was refused.
+
+| Scenario | Tokens/s | Slowest resume | First token |
+| --- | --- | --- | --- |
+| `cut-off-station` | 13,313; 13,335 | 2.33; 2.62 s, or 2.87; 3.00 s by the second checker | 0.35 s for 95% of the train |
+| `district-power-cut` | 6,023; 6,039 | 2.85; 2.75 s from the repair | 0.36; 0.39 s at p99, outside faults |
+
+A home that is killed while it is cut off has not been run on quiet cores.

@@ -7,7 +7,7 @@ Found by: [the metro of 40 stations](../metro.md)
 ## How it shows
 
 Four neighbours lost power together. Two of their cells took 5.1 and 7.0 s from the repair, and 41 replies were late. A cell that lost both of its standbys had eleven waits of up to 2.18 s.
-On one busy machine, `district-power-cut` [resumed after 7.5 and 12.1 s](../site-disk.md#how-it-was-checked).
+On one busy machine, `district-power-cut` [resumed after 7.5 and 12.1 s](../site-disk.md#how-it-was-checked), and on quiet cores after 2.8 s.
 
 ## What is known of the cause
 
