@@ -157,4 +157,25 @@ async def removed_cell(case):
             case.expect("the removed one", await resume(fleet, old), "unknown_session")
 
 
-CASES = every_disk_lost, paused_primary, forgotten_disk, removed_cell
+async def emptying(case):
+    """`drain --erase` while others are away or blank. If it empties its server, two other disks must have the text."""
+    async with case.fleet(4, **WAVERING) as fleet:
+        s0, s1, s2, s3 = fleet.servers
+        for victim, paused, blank in (s1, [s2], []), (s0, [], [s2, s3]), (s1, fleet.etcd, []), (s1, [s2, s3], []):
+            await case.soon("whether it is home", partial(is_home, fleet), True, within_s=40)
+            shown = await ask(fleet)
+            restore(*blank, blank=blank)
+            for process in paused:
+                process.signal(signal.SIGSTOP)
+            code, _ = await fleet.command("drain", victim.name, "--erase", "--timeout-s=8")
+            left = holders(fleet, shown.name)
+            case.expect(
+                f"exit code {code}, with {left}", (len(left) >= 2, not code and victim.name in left), (True, False)
+            )
+            for process in paused:
+                process.signal(signal.SIGCONT)
+            victim.restart()
+            case.expect("the reply", await resume(fleet, shown), "whole")
+
+
+CASES = emptying, every_disk_lost, paused_primary, forgotten_disk, removed_cell

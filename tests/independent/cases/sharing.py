@@ -51,13 +51,13 @@ def text(chars=2000):
 
 
 async def salt(case):
-    """`cached_tokens` could lie, so the verifiers' own count of prefill is read too."""
+    """`cached_tokens` could lie, so the primary's count of prefill is read too. Its standbys' has warm copies."""
 
     async def shares(request):
-        before = sum(await fleet.readings(PREFILLED))
+        before = (await fleet.readings(PREFILLED))[0]
         cached = await request
         await asyncio.sleep(1.2)
-        return cached > 200, sum(await fleet.readings(PREFILLED)) - before < 400
+        return cached > 200, (await fleet.readings(PREFILLED))[0] - before < 400
 
     async def chat(http, *turns, roles=("system", "user", "assistant", "user"), **more):
         messages = [{"role": role, "content": turn} for role, turn in zip(roles, turns, strict=False)]
