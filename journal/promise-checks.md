@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been nine checks, and [the ninth](#the-ninth-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been ten checks, and [the tenth](#the-tenth-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,67 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
+
+## The tenth check, of 0.5.0
+
+It ran [the independent check](../tests/independent/README.md) for 70 minutes, while main moved. Runs 41 to 47 are of the last source, or differ from it by a few mends. No run had a wrong, changed, lost, revived or leaked token.
+
+| Rows | Verdict |
+| --- | --- |
+| P1 to P12, P16, P18, P20 to P27, P33 to P35, P37, P39 to P42, P46, P53, P54, P61 to P64, P66, P72, P75 | Held under load. Runs 21 and 26 had an engine that wavered 41,775 times. |
+| P17 | Held. Run 26's alarm was one batch, whose stamp is from before the stall. A server that was still starting had no writer to stop, and gave its second copy. |
+| P28 | Held in run 2, for 12 such losses |
+| P29 | **Broken** in run 16: a server that was short of CPU refused a repeated `Ask` as new, for up to 11.9 s. Fixed, and held in runs 29 and 43. |
+| P30 | **Broken** in runs 1 and 41 by [moves across a split](bugs/move-to-a-cell-that-is-cut-off.md), for up to 17 s. Held for relays and other moves. |
+| P31 | **Broken** with [cold caches](bugs/cold-caches-after-a-power-cut.md): 0.71 s late in run 17 with no lag, and 1.26 s in run 31 against 0.66 s. Held without caches, where the check was on time. |
+| P32, P65 | Held for 990 phones on one core, but **broken** in run 29 by three waits of up to 2.09 s, 8 s after a power cut. Run 43 did not repeat that. |
+| P36 | **Broken** by [returns home and drains among full verifiers](bugs/planned-moves-over-budget.md): up to 2.58 s in run 23, 2.44 s in run 42, and 2.02 s in run 3. Held where they had room. |
+| P43 | Held. Run 16's alarm was a seat that ended 0.18 s early, for a phone that had hung up just after its last message. |
+| P74, P59 | **Broken** in run 30: `reload` exited with 0 while a server still took a withdrawn key, which then outlasted a restart. Fixed by 16c51d7c, and held in run 45. Otherwise P59 held. |
+| P76 | Held for text, and for a cut. **Broken** when the site restarts during one: up to 0.36 s late in runs 14 and 44, by the start and one cold cache. |
+| P77, P78, P81, P38 | Held under load, with and without lending. Run 25 killed servers during the change. |
+| P55 to P57, P67, P68 | Held in three storms, on 3 or 4 servers. Two ended with 41,915 checks of a session against the read-back; the third was stopped after 17 rounds. |
+| P19, P49, P50, P52, P58, P79, P80, P82 | Held in single cases, from 6e0e7c8f on, and again from fb9dd0c9 on. A killed primary's return under P79 was tried only the first time. |
+| P13, P15, P45, P60, P83 | Held in single cases, from 5fbae919 to a820b6b7. P15 used SmolLM2-135M, and P60 had six plants. |
+| P14, P44, P48, P51, P69 to P71, P73 | Not checked. Nor were stop strings, clock jumps, unsynced writes, or forged tokens of the fleet's own kinds under P47. |
+
+A run's number is its seed. "Late" is the longest hold-up of the check's phones and of its wires, where 0 means under 100 ms. Runs had eight cores to themselves, but shared a disk with other work.
+Those marked * shared their cores too. "Lagged" means that resumes after a power cut were late, and that the check's own lags explain the worst or it shared its cores. The starting servers starve the check.
+
+| Run | Commit | Layout | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 4391de6c | `network` | 19 | **Broken**: P30 | 854,535 | 182 / 113 |
+| 2 | 6e0e7c8f | `spares` | 13 | Held | 186,879 | 281 / 133 |
+| 3 | 5fbae919 | `full` | 5 | **Broken**: P36 | 103,334 | 162 / 134 |
+| 11* | 4391de6c | `site` | 7 | **Broken**: P76, by 2.6 s. Also a wait of 2.58 s, which began 0.3 s after a cut that met a return home. | 165,016 | 361 / 137 |
+| 13* | 6e0e7c8f | `models` | 5 | Lagged | 724,714 | 741 / 117 |
+| 14 | 5fbae919 | `site` | 9 | **Broken**: P76 | 223,339 | 140 / 122 |
+| 15 | 0cebb919 | `models-unlent` | 2 | Held | 354,513 | 0 / 0 |
+| 16 | 21a39a5d | `one-core` | 7 | **Broken**: P29. Lagged. | 385,764 | 377 / 103 |
+| 17 | 21a39a5d | `small-hub` | 10 | **Broken**: P31 | 158,484 | 0 / 0 |
+| 18 | a820b6b7 | `cache-network` | 12 | Held | 573,333 | 382 / 0 |
+| 19 | a820b6b7 | `secure` | 11 | Held | 237,559 | 468 / 0 |
+| 20 | 3ac67fbf | `expiry` | 8 | Held. One phone waited out a doubt for expired text, as the manual says. | 410,111 | 197 / 108 |
+| 21* | 5fbae919 | `site-wavering` | 17 | Held. Four phones that cannot vouch waited out a doubt. | 144,830 | 149 / 114 |
+| 23 | 0cebb919 | `full-pool` | 10 | **Broken**: P36, 23 waits. Lagged. | 185,780 | 471 / 170 |
+| 24 | 3ac67fbf | `pool` | 14 | Lagged | 884,041 | 494 / 290 |
+| 25* | 0cebb919 | `models` | 3 | Lagged | 461,912 | 1,035 / 248 |
+| 26* | 3ac67fbf | `wavering-few` | 44 | **Broken**: P31, by up to 19 s across two power cuts and a wipe in a row. That was not traced. | 279,777 | 542 / 582 |
+| 27 | de69f1c | `full-pool` | 12 | A control: 8 waits of up to 2.70 s, so P36's fault is not new. Lagged. | 142,583 | 440 / 297 |
+| 28 | 5f45f56f | `gateway` | 14 | Held | 350,418 | 0 / 112 |
+| 29 | 4c9224d9 | `one-core` | 7 | **Broken**: P65. Lagged. | 356,030 | 320 / 0 |
+| 30 | 4c9224d9 | `provider` | 7 | **Broken**: P74 | 132,953 | 509 / 0 |
+| 31 | 99449310 | `hub-pool` | 8 | **Broken**: P31 | 240,546 | 312 / 0 |
+| 32 | 99449310 | `spares` | 11 | Held | 241,500 | 387 / 131 |
+| 41 | fb9dd0c9 | `network` | 12 | **Broken**: P30 | 503,090 | 215 / 0 |
+| 42 | fb9dd0c9 | `full-pool` | 7 | **Broken**: P36, 15 waits. Lagged. | 117,007 | 429 / 194 |
+| 43 | fb9dd0c9 | `one-core` | 4 | Lagged | 184,864 | 315 / 0 |
+| 44 | e299967c | `site` | 4 | **Broken**: P76 | 117,662 | 187 / 131 |
+| 45 | 3b5767fe | `provider` | 4 | Held. The check wrongly flagged the denial of links that the withdrawn key had opened. | 105,737 | 525 / 0 |
+| 46 | 3b5767fe | `models` | 2 | Held | 272,597 | 125 / 0 |
+| 47 | 3b5767fe | `small-hub` | 2 | Held | 35,175 | 0 / 142 |
+
+Run 22 ended with no verdict, when the driver could not read a key of the store that has no value.
 
 ## The ninth check, of 0.5.0
 

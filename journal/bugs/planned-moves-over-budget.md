@@ -53,7 +53,8 @@ Only one of the three was traced to that cause. Another had lending, and may pas
 The return home of `tests/sim/test_tight_moves.py` once waited 2.15 s, in the way that seed 9183 had. A helper still had the whole text. But the home lacked under a top-up, so it counted as cached there too, and was preferred since that saved a loan.
 The other sessions had used up the checks' allowance, so it took two batches in the queue, and its turn a third. The home is now preferred only if no helper could give the turn at once, and a row in `tests/pool/test_plan.py` shows that.
 
-The independent check's `full-pool` had waits of up to 2.7 s in returns home, both at de69f1c and with the plan. It was not run again after this change.
+The independent check's `full-pool` had waits of up to 2.7 s in returns home, both at de69f1c and with the plan. At fb9dd0c9, seed 42 still had 15 waits of up to 2.44 s, in two returns home and two drains.
+In one that was read, the phone had waited 1.1 s at the old primary, and waited 1.2 s more at the new. The cause was not traced. About 50 simulated fleets of that kind had no such wait, so no test shows it.
 
 ## A return home that never found its moment
 
