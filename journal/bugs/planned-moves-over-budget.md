@@ -86,3 +86,10 @@ Neither the seventh change nor the eighth mended a drain of 2.26 s alone.
 I had put the last late moves down to the successor's own round. In the one that was traced, that round left plenty of time, and the waiting newcomers took it.
 
 Letting such prefill ignore the pace, but not the longest wait, changed nothing: on those verifiers the pace already was the longest wait.
+
+## A weak phone on a scarce uplink
+
+In the simulated `scarce-uplink`, one phone with a channel of 0.09 waits 2.06 s at the return home. It was admitted 0.7 s before the handover. Its resume took 1.4 s on the crowded uplink, and brought only a token that it had.
+At de69f1c that seed's longest wait was 1.92 s. Three other seeds give 1.62 to 1.84 s, and gave 1.60 to 1.64 s then.
+With no calm ticks this seed passes, with 1.53 s. One seed cannot tell that from luck, so it was not changed.
+`test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink` is expected to fail, for that one wait alone.
