@@ -1,11 +1,12 @@
 """For a staged run on separate machines: write down when its faults really struck, and what each machine used.
 
-    witness.py beat WITNESS_HOST SERVER_NUMBER          beside each server, started and killed with it
+    witness.py beat WITNESS_HOST SERVER_NUMBER [GAP_S]  beside each server, started and killed with it
     witness.py watch SITE START faults.jsonl            on a machine that no fault touches
     witness.py usage usage.jsonl                        on any machine
 
 Whatever cuts the power or the network, a fault began at the last beat before the first of its servers fell silent.
 Its repair began when the first was launched again, or else when it was heard again. Faults must name `servers`.
+In a large fleet, give the servers that no fault names a gap of 0.5 s.
 """
 
 import json
@@ -20,12 +21,12 @@ SILENT_S = 3.0
 USAGE_EVERY_S = 5.0
 
 
-def beat(host, server):
+def beat(host, server, gap_s=BEAT_S):
     address, sender = (socket.gethostbyname(host), PORT), socket.socket(type=socket.SOCK_DGRAM)
     launched = time.time() - time.process_time()
     while True:
         sender.sendto(json.dumps([int(server), launched, time.time()]).encode(), address)
-        time.sleep(BEAT_S)
+        time.sleep(float(gap_s))
 
 
 def watch(site, start, out):
@@ -58,6 +59,8 @@ def watch(site, start, out):
         up = [f"s{number}" for number, (_, last) in beats.items() if last > struck - SILENT_S]
         primaries = [seen for t, seen in looks if t < struck][-1]
         write(struck, "fault", fault, leads=cells_struck(fleet, fault.kind, names, primaries, up))
+        while max(beats[number][1] for number in fault.servers) > time.time() - SILENT_S:  # it may reach some late
+            await asyncio.sleep(BEAT_S)
         silent = time.time()
         while not (back := [beats[number] for number in fault.servers if beats[number][1] > silent]):
             await asyncio.sleep(BEAT_S)

@@ -55,7 +55,7 @@ def phones(
     index, parts = _parse_part(part)
     if cell is not None and cell not in plan.cells:
         raise UserError(f"--cell {cell}: the scenario has phones in cells {plan.cells}")
-    specs = [spec for spec in draw_phones(plan) if cell in (None, spec.cell)][index::parts]
+    specs = draw_phones(plan, cell)[index::parts]
     cells = plan.cells
     for needed in sorted({visited for spec in specs for visited in route(spec, cells)}):
         if needed not in shapers:

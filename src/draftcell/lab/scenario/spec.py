@@ -390,10 +390,10 @@ def _draw_faults(scenario: Scenario) -> Iterator[Fault]:
             at_s += for_s + gap_s
 
 
-def draw_phones(scenario: Scenario) -> list[PhoneSpec]:
+def draw_phones(scenario: Scenario, only_cell: int | None = None) -> list[PhoneSpec]:
     """Each phone draws from a generator of its own, so no policy or split over processes changes it."""
-    places = (place for place in scenario.placed() for _ in range(place[1].count))
-    return [_draw_phone(phone, cell, group, scenario) for phone, (cell, group) in enumerate(places)]
+    places = enumerate(place for place in scenario.placed() for _ in range(place[1].count))
+    return [_draw_phone(phone, cell, group, scenario) for phone, (cell, group) in places if only_cell in (None, cell)]
 
 
 def _draw_phone(phone: int, cell: int, group: Group, scenario: Scenario) -> PhoneSpec:
