@@ -1,20 +1,24 @@
 import asyncio
 import fcntl
+import itertools
 import logging
+import queue
 import random
 import resource
 import signal
 import subprocess
 import sys
-from contextlib import ExitStack, closing
+import threading
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 
 import pytest
 from folders import by_id, expire, files_bytes, fill, no_restart, opened, piece, reopened, swept, synced, take
+from msgspec.structs import replace
 
 from draftcell.disk import cell_files, cell_queue, index
 from draftcell.disk.folder import DataFolder
-from draftcell.disk.open_file import OpenFile
+from draftcell.disk.open_file import CorruptError, OpenFile
 from draftcell.errors import BrokenPromiseError, UserError
 
 MIXED = [piece(n, stop=20 - n % 2, prompt=f"<prompt {n}>".ljust(10_000), prefix=("<system>",)) for n in range(120)]
@@ -139,22 +143,55 @@ def test_a_search_for_an_unknown_session_reads_nothing(tmp_path, monkeypatch):
     asyncio.run(search())
 
 
-def test_reads_that_meet_writes_and_expiry_report_no_damage(tmp_path, monkeypatch):
-    monkeypatch.setattr("draftcell.replication.session_log.COMPACT_AT_BYTES", 500)
+@pytest.mark.parametrize("reads_a_write", [0, 3])
+def test_reads_that_meet_writes_and_expiry_report_no_damage(tmp_path, monkeypatch, reads_a_write):
+    """The reader stops before each read of a file, with its rows chosen, and goes on only when it is given a turn."""
+    turns, found, read, write = queue.Queue(), [], OpenFile.read, OpenFile.write
+
+    def await_turn():
+        turns.task_done()
+        if not turns.get():
+            raise EOFError
+
+    def give_turns(count):
+        for _ in range(count):
+            turns.put(True)
+            turns.join()
+
+    def held_read(*arguments):
+        if threading.current_thread().name == "reader":
+            await_turn()
+        return read(*arguments)
+
+    def keep_reading(reader):
+        turns.get()
+        with suppress(EOFError):
+            for number in itertools.count():
+                try:
+                    found.extend([*reader.touched_in(range(60)), reader.find(piece(number % 90).session)])
+                except (CorruptError, OSError) as error:
+                    found.append(error)
+                await_turn()
 
     async def run():
         async with opened(tmp_path, retention_s=15) as (folder, copy):
-            reader, found = folder.archive(0), 0
+            threading.Thread(target=keep_reading, args=[folder.archive(0)], name="reader", daemon=True).start()
             for second in range(60):
                 expire(copy, second - 5)
                 take(copy, *(piece((second * 7 + n) % 90, touched=second, prefix=("<block>",)) for n in range(20)))
-                folder.sweep(0, lambda: None)
-                while copy.synced < copy.written:
-                    found += len(reader.touched_in(range(60))) + bool(reader.find(piece(second).session))
-                    await asyncio.sleep(0)
-            assert found
+                await synced(copy)
+                await swept(folder)
+                give_turns(1)
+                assert not [each for each in found if isinstance(each, Exception)]
+        turns.put(False)
 
+    monkeypatch.setattr("draftcell.replication.session_log.COMPACT_AT_BYTES", 500)
+    monkeypatch.setattr(DataFolder, "_damaged", lambda _: found.append(CorruptError()))
+    monkeypatch.setattr(OpenFile, "read", held_read)
+    monkeypatch.setattr(OpenFile, "write", lambda *arguments: write(*arguments) or give_turns(reads_a_write))
     asyncio.run(run())
+    true = by_id(piece(number, prefix=("<block>",)) for number in range(90))
+    assert any(found) and all(replace(each, touched=0) == true[each.session] for each in found if each)
 
 
 def test_expired_text_leaves_the_files_that_another_program_has_open(tmp_path):
