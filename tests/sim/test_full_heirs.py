@@ -73,7 +73,6 @@ def test_a_fleet_whose_server_stays_dead_shuts_no_cell():
     assert {row["phone"] // 60 for row in events(sim, "admit", sim.now_s - 15)} == {0, 1, 2, 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-waits-among-full-heirs.md")
 def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back():
     sim = full_fleet_that_lost_a_server([20, 80])
     sim.run_for(20)

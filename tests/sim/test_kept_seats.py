@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from simulated import LONG, Probe, events, fleet, running
 
+from draftcell.engine.limits import Limit
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_WAIT_S, SEAT_KEPT_S
 
@@ -102,7 +103,9 @@ def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up
     if limit == "seats":
         monkeypatch.setattr("draftcell.engine.seating.capacity.Capacity.for_resumes", lambda _: 12)
     elif limit == "cache":
-        monkeypatch.setattr("draftcell.engine.lending.guard.Guard.has_room", lambda *_, **__: len(seats) < 12)
+        monkeypatch.setattr(
+            "draftcell.engine.lending.guard.Guard.lacks", lambda *_, **__: None if len(seats) < 12 else Limit.CACHE
+        )
     else:
         monkeypatch.setattr("draftcell.engine.seating.seats.MAX_ADMITTED", 12)
     for phone in range(12):

@@ -188,6 +188,8 @@ class Service:
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
             self.session_manager.starts.show_progress(self.helpers, now)
+            if sentence := self.scheduler.meter.shut():
+                self._context.log(sentence)
         sessions = resources.loop.running()
         packed = (
             resources.fleet.lend and self.scheduler.running and sessions > PACKED_BATCHES * resources.verifier.max_batch

@@ -8,8 +8,9 @@ from math import inf
 
 from draftcell.control.base import Outcome
 from draftcell.engine.asks import Asks
+from draftcell.engine.limits import FULL, Limit
 from draftcell.ports import Clock
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.protocol.phone import Finish
 from draftcell.replication.timing import ANSWER_S
 
@@ -65,6 +66,10 @@ class CellMeter:
         self.tokens = self.drafts = self.drafted = self.accepted = 0
         self.prompt_tokens = self.cached_prompt_tokens = 0
         self.refusals = Counter({"full": 0, "other": 0})
+        self.limits = Counter[Limit]()  # the refusals of a full cell
+        self.limit = Limit.TURNS  # of the latest
+        self._shut = Counter[Limit]()  # of those since a new request was last admitted
+        self._shut_at = inf  # the first of them, until that has been told
         self.finishes = Counter({"stop": 0, "length": 0})
         self.waits = Histogram(WAITS_S)
         self.first_tokens = Histogram(FIRST_TOKENS_S)
@@ -91,6 +96,8 @@ class CellMeter:
         self.served_at[seat], self.length[seat], self._noted_s[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
         self._began[seat] = now, position
+        if not position:
+            self._shut.clear()
 
     def rates(self, lengths: Mapping[int, int], now: float) -> list[float]:
         """In tokens a second, of the replies that now have these lengths, by seat. The youngest would say little."""
@@ -103,10 +110,21 @@ class CellMeter:
         self.worst_s[phone] = max(self.worst_s.get(phone, 0.0), now - self.served_at[seat])
 
     def refused(self, reason: str) -> None:
-        full = reason.startswith("the cell is full")
+        full = reason.startswith(FULL)
         self.refusals["full" if full else "other"] += 1
         if full:
-            self.full_at = self._clock.time()
+            self.full_at, self.limit = self._clock.time(), Limit(reason)
+            self._shut_at = self._shut_at if self._shut else self.full_at
+            self.limits[self.limit] += 1
+            self._shut[self.limit] += 1
+
+    def shut(self) -> str:
+        """A sentence for the log, once in each spell in which every new request has long been refused."""
+        if not self._shut or self.full_at < self._shut_at + PROMISED_RESUME_S:
+            return ""
+        shut_s, self._shut_at = self.full_at - self._shut_at, inf
+        counts = ", ".join(f"{limit.name.lower()} {count}" for limit, count in self._shut.most_common())
+        return f"no new request has been admitted for {shut_s:.0f} s; refusals by limit: {counts}"
 
     def finished(self, seat: int, now: float, finish: Finish, tokens: int) -> None:
         self.finishes["length" if finish == Finish.LENGTH else "stop"] += 1
@@ -152,6 +170,7 @@ class CellMeter:
 
     def deposed(self) -> None:
         self._doubtful.clear()
+        self._shut.clear()
         self.asks = Asks()
         self.forget_worst()
 

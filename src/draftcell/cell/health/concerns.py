@@ -102,7 +102,8 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
     if now - service.engines.lost_at < LASTING_S:
         yield Concern("engine", f"replies in cell {number} wait, as no verifier in reach has their engine", number)
     if now - cell.meter.full_at < LASTING_S:
-        yield Concern("full", f"cell {number} is full, and is turning phones away", number)
+        why = cell.meter.limit.partition("; ")[2]
+        yield Concern("full", f"cell {number} is full, and is turning phones away: {why}", number)
     if handover.held and now - handover.held_since > RECENT_S:
         yield Concern("handover", f"cell {number} cannot move yet: {handover.held}", number)
 

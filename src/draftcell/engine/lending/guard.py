@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.lending.survey import Survey
+from draftcell.engine.limits import Limit, Thinning
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import AT_ONCE
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
@@ -45,6 +46,7 @@ class Guard:
         self._refused = inf  # the least cold text that this plan has had no time for
         self._reviewed_at = self._resuming_until = self._restarting_until = -inf
         self._open_at = inf  # when the forecast last had time for one more session
+        self._thinning = Thinning()
 
     @property
     def recovery_s(self) -> float:
@@ -60,12 +62,13 @@ class Guard:
         return not moving or self._ready(now)
 
     def full(self) -> bool:
-        """No verifier of the pool has turns to spare."""
-        return bool(self._latest and (pool := self._latest[0].pool).overload_s(pool.sessions)[pool.staying].all())
+        """The pool as a whole has no turns to spare."""
+        pool = self._latest[0].pool if self._latest else None
+        return bool(pool and (np.floor(ROUND_S * pool.turns_s) - pool.sessions - 1)[pool.staying].sum() < 0)
 
-    def shut(self, now: float) -> bool:
-        """New sessions wait for the forecast to fit for as long as a seat is kept, and are then refused."""
-        return now > self._open_at + SEAT_KEPT_S
+    def shut(self, now: float, more: int = 0) -> bool:
+        """New sessions wait for the forecast to fit for as long as a seat is kept. After that the cell thins out."""
+        return now > self._open_at + SEAT_KEPT_S and self._thinning.places(len(self._placement.texts)) < more
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
@@ -75,12 +78,13 @@ class Guard:
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
 
-    def has_room(self, session: bytes, request: Request, now: float, new: bool) -> bool:
+    def lacks(self, session: bytes, request: Request, now: float, new: bool) -> Limit | None:
+        """What keeps that session out, if anything."""
         placement, prefill = self._placement, self._placement.prefill
         if not prefill.needed or session in placement.seats:
-            return True
-        if new and (self.shut(now) or now < self._resuming_until):
-            return False
+            return None
+        if new and (self.shut(now, more=1) or now < self._resuming_until):
+            return Limit.RESUMES if now < self._resuming_until else Limit.FAILOVER
         text, most, staying = prefill.cache.open(session, request), self._room - sum(self._sent), []
         if self._latest is not None:
             survey, plan = self._latest
@@ -88,18 +92,18 @@ class Guard:
             # A verifier that checks nothing takes any one text that fits, or the longest would be refused for ever.
             if prefill.budget.peak and now > self._restarting_until:
                 most = min(most, plan.most_peak - sum(self._sent))
-        needed = text.entry.tokens + text.longest
+        needed, limit = text.entry.tokens + text.longest, Limit.CACHE
         if new and placement.destination(text) is not None and prefill.budget.peak + needed <= most:
             fits = True
             self._sent[-1] += needed
         elif new and placement.own.leaving and not staying and self.move_s > MOVE_S:
-            fits = False  # a drain is waiting for the text that there is, and no other verifier may check it
+            fits, limit = False, Limit.MOVE  # a drain waits for the text that there is, and nobody else may check it
         else:
             fits = prefill.budget.admits(text, new, most, now) or (not new and placement.find_refuge(text, staying))
         prefill.close(text, now)
         if not (fits or new):
             self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
-        return fits
+        return None if fits else limit
 
     def admit(self, seat: int, now: float) -> bool:
         """A session starts once it can have a turn, since it is owed one soon after its first ack.
@@ -115,9 +119,10 @@ class Guard:
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
         cold = survey.cold(seat, text, plan.failover.heirs)
-        if (at_home and not self._has_turn(plan)) or cold >= self._refused:
+        replaces = self._replaces(cold, now)
+        if not replaces and ((at_home and not self._has_turn(plan)) or cold >= self._refused):
             return False
-        if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s:
+        if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s and not replaces:
             self._refused = cold
             return False
         # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
@@ -127,7 +132,17 @@ class Guard:
             plan.move, self.move_s = move, move.prefill_s
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
         budget.started = self._started = budget.started + at_home
+        self._thinning.admitted()
         return True
+
+    def _admitted(self) -> int:
+        return len(self._placement.texts) - int(np.count_nonzero(self._placement.unadmitted))
+
+    def _replaces(self, cold: int, now: float) -> bool:
+        """The forecast has long had no room, and two have left for this one, whose text is no longer than theirs."""
+        if now <= self._open_at + SEAT_KEPT_S or self._latest is None or self._thinning.places(self._admitted()) < 1:
+            return False
+        return bool(cold * len(whole := self._latest[0].pool.whole) <= 2 * whole.sum())
 
     def _has_turn(self, plan: Plan) -> bool:
         """If the copies' lag alone were pressing, they would be hurried for ever, and an heir's riders kept out."""
@@ -214,6 +229,7 @@ class Guard:
         has_turn = self._has_turn(plan) or any(map(placement.quicker, placement.invited))
         if (has_turn and plan.failover.admitting(0).fits) or self._open_at == inf:
             self._open_at = now
+        self._thinning.note(self._admitted(), self._open_at < now)
         text = int(pool.whole[pool.admitted].sum())
         if not text or (plan.failover.heirs.any() and text <= self._room) or self.inheritable_at == inf:
             self.inheritable_at = now

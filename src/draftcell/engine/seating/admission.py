@@ -2,10 +2,12 @@
 
 import zlib
 from collections.abc import Callable, Collection
-from math import ceil, inf
+from math import ceil
 
 from draftcell.control.estimates.cpu import ARRIVAL
+from draftcell.engine.limits import Limit, Thinning
 from draftcell.engine.seating.capacity import Capacity
+from draftcell.protocol.limits import MAX_SEATS
 
 RETRY_S = 1.0
 RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
@@ -19,8 +21,8 @@ IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a n
 Refusal = tuple[float, str]  # when to retry, and why
 
 
-def full(phone: str, now: float, mean_s: float = RETRY_S, staff: bool = False) -> Refusal:
-    return _retry_s(phone, now, RETRY_RESUME_S if staff else mean_s), "the cell is full"
+def full(limit: Limit, phone: str, now: float, mean_s: float = RETRY_S, staff: bool = False) -> Refusal:
+    return _retry_s(phone, now, RETRY_RESUME_S if staff else mean_s), limit.value
 
 
 def doubted(phone: str, now: float) -> Refusal:
@@ -35,8 +37,8 @@ def _retry_s(phone: str, now: float, mean_s: float) -> float:
 class Admission:
     """Sessions that resume go first, and then staff. While a cell is full, its riders take turns at the seats.
 
-    A pool that has lost a server may have spent its reserve on the turns. Until it has won that back, each newcomer
-    takes the place of two, so the cell thins out without ever being shut.
+    A cell that has more seats than it would now give thins out. So does one whose pool has lost a server and spent its
+    reserve on the turns, until it has won that back.
     """
 
     def __init__(self, capacity: Capacity, seated: Collection[str], pool_full: Callable[[], bool] = bool) -> None:
@@ -46,9 +48,10 @@ class Admission:
         self._capacity = capacity
         self._resuming: dict[str, float] = {}
         self._line_until = 0.0
-        self._most = inf  # seats, while the cell is thinning out
+        self._thinning = Thinning()
 
-    def forget(self, now: float) -> None:
+    def review(self, now: float) -> None:
+        self._seats()
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
         self._staff = {phone: until for phone, until in self._staff.items() if until > now}
 
@@ -59,34 +62,37 @@ class Admission:
         """For a phone without a seat. `others` is the number of seats that other phones hold."""
         if others >= self._capacity.for_resumes():
             self._resuming[phone] = now + LINE_KEPT_S
-            return RETRY_RESUME_S, "the cell is full; the next free seat is for sessions that resume"
+            return RETRY_RESUME_S, Limit.RESUMES.value
         self._resuming.pop(phone, None)
         return None
 
     def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
         self._resuming.pop(phone, None)
-        if not (self._pool_full() and self._capacity.overfull(len(self._seated))):
-            self._most = inf
-        elif self._most == inf:
-            self._most = len(self._seated)
-        seats = int(min(self._capacity.for_new(), self._most))
+        seats = self._seats()
         free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
         if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
-            self._most = max(self._most - 1, 1)
+            self._thinning.admitted()
             return None
         if not had_turn:
             self._line_until = now + LINE_KEPT_S
-        return full(phone, now, staff=staff)
+        return full(self._capacity.limit(seats), phone, now, staff=staff)
 
     def at_the_door(self, phone: str, seats: int, now: float) -> Refusal | None:
         """For a new request with no seat, before it is vetted. The less CPU is spare, the later its phone returns."""
         cpu = self._capacity.cpu
         cpu.chores += ARRIVAL
-        if seats < self._capacity.by_cpu() or phone in self._staff:
+        if seats < self._capacity.by_cpu() or self._thinning.places(seats) > 0 or phone in self._staff:
             return None
         retry_s = RETRY_S / max(cpu.spare, RETRY_S / RETRY_BUSY_S)
         self._line_until = now + LINE_KEPT_S
-        return full(phone, now, retry_s)
+        return full(Limit.CPU, phone, now, retry_s)
+
+    def _seats(self) -> int:
+        """That may be filled now. Never more than the verifier could give their turns within the promise."""
+        capacity, seated = self._capacity, len(self._seated)
+        usual = min(capacity.for_new(), 1 if capacity.overfull(seated) and self._pool_full() else MAX_SEATS)
+        self._thinning.note(seated, seated > usual)
+        return usual if seated <= usual else max(usual, min(self._thinning.places(0), capacity.for_resumes()))
 
     def _kept(self, seats: int, free: int) -> int:
         """For staff. A cell that none have used keeps nothing, and its first one gets the next seat to come free."""

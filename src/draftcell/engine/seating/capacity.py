@@ -14,6 +14,7 @@ from math import ceil
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
+from draftcell.engine.limits import Limit
 from draftcell.engine.runner import BatchRunner
 from draftcell.pool.forecast import STEPS
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
@@ -100,6 +101,13 @@ class Capacity:
         seats = min(calm, int(after_loss * part), shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats, self.by_cpu())
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
+
+    def limit(self, seats: int) -> Limit:
+        """Which test leaves no room beside so many."""
+        cost, controller = self._cost, self._controller
+        by_cpu = self.by_cpu() * (sessions(cost) == _by_verifier(cost, after_loss=False, resuming=False))
+        tests = {Limit.UPLINK: controller.reserves.most_seats, Limit.FLOOR: controller.floor.seats, Limit.CPU: by_cpu}
+        return next((limit for limit, most in tests.items() if seats >= most - most // KEPT_BACK), Limit.TURNS)
 
     def overfull(self, seats: int) -> bool:
         """The verifier's round is longer than calm allows."""

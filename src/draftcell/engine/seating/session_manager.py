@@ -6,6 +6,7 @@ from math import inf
 
 from draftcell.engine.engines import Engines
 from draftcell.engine.lending.guard import Guard
+from draftcell.engine.limits import Limit
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted, full
@@ -40,7 +41,6 @@ from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
 from draftcell.sessions.session import Session
 from draftcell.sessions.table import session_of
 
-NO_CACHE = "the cell is full; the verifier's cache has no room for this session yet"
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
 OTHER_CELL = "another cell has asked for this session; resume it if the phone is still here"
@@ -168,12 +168,13 @@ class SessionManager:
             self._refuse(migration.connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
         if now >= self._review_at:
             self._review_at = now + HEARTBEAT_S
-            self._admission.forget(now)
+            self._admission.review(now)
             self._seat_uploads(now)
-            while self._guard.shut(now) and self._turn_away_newcomer(now):
+            while self._guard.shut(now) and self._turn_away_newcomer(Limit.FAILOVER, now):
                 pass
             for seat in self.starts.stuck(now):
-                self._turn_away(seat, now)
+                cached = self._scheduler.placement.cached(seat.number)
+                self._turn_away(seat, Limit.FAILOVER if cached else Limit.PREFILL, now)
             self._free_stranded(now)
             self.starts.keep_seats()
             for seat in seats.review(now):
@@ -396,10 +397,10 @@ class SessionManager:
         staff = connection.grant.staff
         had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
         refusal = self._admission.ask(connection.phone, had_turn, now, staff)
-        closed = self._closing or self._engines.full(engine)
-        while not refusal and (closed or not self._guard.has_room(name, request, now, new=True)):
-            if closed or not (staff and self._turn_away_newcomer(now, for_staff=True)):
-                refusal = full(connection.phone, now, staff=staff)
+        closed = Limit.MOVE if self._closing else Limit.TURNS if self._engines.full(engine) else None
+        while not refusal and (limit := closed or self._guard.lacks(name, request, now, new=True)):
+            if closed or not (staff and self._turn_away_newcomer(Limit.STAFF, now)):
+                refusal = full(limit, connection.phone, now, staff=staff)
         if refusal:
             if seat is not None and not (seat.running or seat.owed_elsewhere(connection)):  # TCP may deliver late
                 self._free(seat, now)
@@ -452,8 +453,8 @@ class SessionManager:
             has_room = session.finish or (seat is not None and seat.session is None and not new)
             if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
                 self._refuse(connection, resume.ticket, refusal, now)
-            elif not has_room and not self._make_room(session, now, new):
-                self._refuse(connection, resume.ticket, (RETRY_RESUME_S, NO_CACHE), now)
+            elif not has_room and (limit := self._make_room(session, now, new)):
+                self._refuse(connection, resume.ticket, (RETRY_RESUME_S, limit.value), now)
             else:
                 if engine_id != session.engine:  # with its new rank
                     session.engine, session.tokens = engine_id, session.tokens[:]
@@ -473,25 +474,26 @@ class SessionManager:
         """Whether the session's size is known. If not, it is counted off the loop, and only its own phone waits."""
         return bool(session.finish) or self._scheduler.verifier.at_hand(session.head.request.laid_out())
 
-    def _make_room(self, session: Session, now: float, new: bool) -> bool:
+    def _make_room(self, session: Session, now: float, new: bool) -> Limit | None:
         """A session that has been admitted takes the cache from requests that have not, the latest first.
 
         Then it takes that of phones which have been silent for longer than a seat is usually kept.
         """
-        while not self._guard.has_room(session.id, session.head.request, now, new):
-            if new or not (self._turn_away_newcomer(now) or self._free_overstayed(session.head.phone, now)):
-                return False
-        return True
+        phone = session.head.phone
+        while limit := self._guard.lacks(session.id, session.head.request, now, new):
+            if new or not (self._turn_away_newcomer(Limit.RESUMES, now) or self._free_overstayed(phone, now)):
+                return limit
+        return None
 
-    def _turn_away_newcomer(self, now: float, for_staff: bool = False) -> bool:
+    def _turn_away_newcomer(self, limit: Limit, now: float) -> bool:
         """The latest that has a seat and is not yet admitted, if there is one."""
-        if (seat := self.starts.last_newcomer(for_staff)) is not None:
-            self._turn_away(seat, now)
+        if (seat := self.starts.last_newcomer(for_staff=limit is Limit.STAFF)) is not None:
+            self._turn_away(seat, limit, now)
         return seat is not None
 
-    def _turn_away(self, seat: Seat, now: float) -> None:
+    def _turn_away(self, seat: Seat, limit: Limit, now: float) -> None:
         if seat.connection is not None:
-            self._refuse(seat.connection, seat.ticket, full(seat.phone, now), now)
+            self._refuse(seat.connection, seat.ticket, full(limit, seat.phone, now), now)
         self._free(seat, now)
 
     def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:

@@ -110,7 +110,7 @@ class Checker:
                     self._admit(reply, event.t)
             case events.Refuse():
                 if reply := self._reply(event):
-                    self.tally.refused(reply, event.t)
+                    self.tally.refused(reply, event.t, event.reason)
             case events.Leave():
                 self._stop_waiting(event.phone, event.t)
                 self.tally.left_s[event.phone] = event.t

@@ -53,6 +53,7 @@ class Admit(Base):
 class Refuse(Base):
     phone: int
     session: str
+    reason: str = ""
 
 
 class Ack(Base):

@@ -47,6 +47,7 @@ class Part(Struct):
     longest_without_fault_s: float
     excused: int
     counts: list[dict[int, int]]
+    reasons: dict[str, int]
     window_tokens: list[int]
     first_tokens_s: list[tuple[int, FirstWait]]
     reply_times_s: dict[int, list[float]]
@@ -83,6 +84,7 @@ class PartChecker(Checker):
             longest_without_fault_s=waits.longest_without_fault_s,
             excused=waits.excused,
             counts=[*self._counts()],
+            reasons=tally.reasons,
             window_tokens=tally.window_tokens,
             first_tokens_s=tally.first_tokens_s,
             reply_times_s=tally.reply_times_s,
@@ -135,6 +137,7 @@ class PartChecker(Checker):
         waits.excused += part.excused
         for counts, more in zip(self._counts(), part.counts, strict=True):
             counts.update(more)
+        tally.reasons.update(part.reasons)
         tally.window_tokens = [sum(both) for both in zip(tally.window_tokens, part.window_tokens, strict=True)]
         tally.first_tokens_s += part.first_tokens_s
         tally.reply_times_s |= part.reply_times_s

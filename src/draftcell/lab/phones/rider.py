@@ -106,7 +106,7 @@ class Rider(Listener):
         self._note("admit", session=self._session)
 
     def refused(self, reason: str, retry_s: float) -> None:
-        self._note("refuse", session=self._session, retry_s=retry_s)
+        self._note("refuse", session=self._session, retry_s=retry_s, reason=reason)
 
     def acked(self, position: int, tokens: list[int]) -> None:
         epoch, fresh = (self.phone.links.epoch, self.phone.fresh) if self.phone else (0, False)

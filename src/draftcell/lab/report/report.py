@@ -97,6 +97,7 @@ class Report(Struct, kw_only=True):
     sessions: int
     refusals: int
     refusals_before_fault: int
+    refusals_by_reason: dict[str, int]
     refused_phones: int
     promises: dict[Promise, Verdict]
     goodput_by_5_s: list[float]  # from the start, with the warm-up
@@ -173,6 +174,7 @@ def measure(checker: Checker) -> Report:
         sessions=len(checker.replies),
         refusals=tally.refusals.total(),
         refusals_before_fault=tally.refusals_before_fault.total(),
+        refusals_by_reason=dict(tally.reasons.most_common()),
         refused_phones=len(tally.refusals),
         promises=dict(verdicts),
         goodput_by_5_s=[

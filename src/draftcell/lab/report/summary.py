@@ -58,6 +58,8 @@ def _figures(report: Report) -> Table:
     table.add_row("Whole reply", f"{_times(report.reply_s)}, counting {report.unfinished_replies:,} unfinished")
     seats = f"{report.seats_mean:,.0f} seated on average, {report.refused_phones:,} refused"
     table.add_row("Phones", f"{len(report.phones):,}; {seats}")
+    for reason, count in report.refusals_by_reason.items():
+        table.add_row("Refusals", f"{count:,}: {reason}")
     table.add_row("New primaries", f"{report.takeovers:,} after a fault, {report.handovers:,} by handover")
     if used := [verifier for verifier in report.verifiers if verifier.batches]:
         loads = [verifier.busy for verifier in used]

@@ -41,6 +41,7 @@ class Tally:
         self.first_tokens_s: list[tuple[int, FirstWait]] = []  # each with its phone
         self.reply_times_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
         self.refusals: Counter[int] = Counter()
+        self.reasons: Counter[str] = Counter()  # of those refusals
         self.left_s: dict[int, float] = {}
         self.cells_with_shares: set[int] = set()
         self.work: defaultdict[int, Work] = defaultdict(Work)
@@ -59,7 +60,8 @@ class Tally:
                     self.tokens_before_fault[reply.cell] += tokens
                     self.phone_tokens_before_fault[reply.phone] += tokens
 
-    def refused(self, reply: Reply, t: float) -> None:
+    def refused(self, reply: Reply, t: float, reason: str) -> None:
+        self.reasons[reason] += 1
         self.refusals[reply.phone] += 1
         if t < self.first_fault_s:
             self.refusals_before_fault[reply.cell] += 1

@@ -9,6 +9,7 @@ from prometheus_client.registry import Collector
 
 from draftcell.cell.cell import Cell
 from draftcell.cell.node import Node
+from draftcell.engine.limits import Limit
 from draftcell.engine.meter import Histogram
 from draftcell.protocol.admin import CAUSES, Role
 from draftcell.protocol.limits import WHOLE_UPLINK
@@ -56,6 +57,7 @@ HELP = {
     "generation_tokens_total": "Tokens acknowledged. Its rate is goodput.",
     "request_success_total": "Replies finished.",
     "refusals_total": "Requests told to try again.",
+    "refusals_by_limit_total": "Of those, the ones for a full cell, by the test of admission that refused them.",
     "spec_decode_num_drafts_total": "Drafts checked.",
     "spec_decode_num_draft_tokens_total": "Drafted tokens checked.",
     "spec_decode_num_accepted_tokens_total": "Drafted tokens kept.",
@@ -156,6 +158,8 @@ def _work(cell: Cell, labels: Labels) -> Iterator[Reading]:
     yield "prefix_cache_hits_total", labels, meter.cached_prompt_tokens
     for reason, count in meter.finishes.items():
         yield "request_success_total", labels | {"finished_reason": reason}, count
+    for limit in Limit:
+        yield "refusals_by_limit_total", labels | {"limit": limit.name.lower()}, meter.limits[limit]
     for reason, count in meter.refusals.items():
         yield "refusals_total", labels | {"reason": reason}, count
     yield "spec_decode_num_drafts_total", labels, meter.drafts

@@ -1,0 +1,51 @@
+"""A cell that is far over a limit of admission sheds load, but goes on admitting some, and says which limit it is."""
+
+import logging
+
+from simulated import events, fleet, running
+
+from draftcell.engine.limits import Limit
+from draftcell.engine.prefill.budget import CacheBudget
+from draftcell.lab.sim.machine import Hardware
+
+CACHED = {"max_batch": 16, "fixed_ms": 60, "prefill_token_ms": 0.1, "cache_tokens": 100_000}
+
+
+def admitted(sim, since_s):
+    """The new requests that have had a token since then."""
+    return len({row["session"] for row in events(sim, "ack", since_s) if row["tokens"] and not row["position"]})
+
+
+def test_an_heir_with_far_too_little_cpu_admits_fewer_than_leave():
+    riders = {"count": 90, "reply_tokens": [20, 120]}
+    sim = running(riders, max_batch=32, fixed_ms=100, hardware=Hardware(call_s=1e-6), for_s=4)
+    sim.faults.inject("kill")
+    sim.run_for(2)
+    sim.primary().process._call_s = 120e-6
+    sim.run_for(3)
+    since_s = sim.now_s
+    sim.run_for(10)
+    left = len(events(sim, "ask", since_s))
+    assert left / 4 < admitted(sim, since_s) < 0.6 * left
+    assert sim.primary().node.cells[0].meter.limits.most_common()[0][0] is Limit.CPU
+    sim.conclude()
+
+
+def test_a_cell_that_its_neighbours_failover_has_no_time_for_admits_fewer_than_leave(monkeypatch, caplog):
+    caplog.set_level(logging.INFO, "draftcell")
+    sim = fleet(CACHED, {"count": 60, "reply_tokens": [20, 600]})
+    sim.run_for(3)
+    monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
+    sim.run_for(18)
+    left = len(events(sim, "ask", 3.5))
+    assert left / 4 < admitted(sim, 4) < 0.6 * left
+    assert sim.primary().node.cells[0].meter.limits[Limit.FAILOVER] == len(events(sim, "refuse")) > 0
+    assert any("resume late" in each.text for each in sim.primary().node.concerns())
+    assert set(sim.conclude().tally.reasons) == {Limit.FAILOVER}
+
+
+def test_a_cell_that_has_refused_everybody_for_seconds_says_so_once(caplog):
+    caplog.set_level(logging.INFO, "draftcell")
+    running({"count": 30, "reply_tokens": 3000}, max_batch=2, fixed_ms=100, for_s=14)
+    (said,) = [each for each in caplog.messages if "no new request" in each]
+    assert "has been admitted for 5 s; refusals by limit: turns" in said
