@@ -14,12 +14,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from draftcell.admin.client import answering
 from draftcell.history import History
 from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.lab.cluster.runner import Setup, run_bench
 from draftcell.lab.scenario.spec import load_scenario
-from draftcell.net.admin_client import answering
 from draftcell.net.clock import RealClock
 from draftcell.settings import OwnVerifier, load_fleet, save_fleet
 

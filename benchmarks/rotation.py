@@ -17,12 +17,12 @@ import trustme
 import uvloop
 from msgspec.structs import replace
 
+from draftcell.admin.client import AdminClient
 from draftcell.client import Client, Request
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.certificates import write_secret
 from draftcell.lab.cluster.fleet import FLEET_FILE, cluster_for
 from draftcell.lab.scenario.spec import load_scenario
-from draftcell.net.admin_client import AdminClient
 from draftcell.net.credentials import Credentials
 from draftcell.net.process import prepare
 from draftcell.settings import ControlSettings, cell_urls, save_fleet

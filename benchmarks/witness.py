@@ -32,10 +32,10 @@ def beat(host, server, gap_s=BEAT_S):
 def watch(site, start, out):
     import asyncio
 
+    from draftcell.admin.client import AdminClient
     from draftcell.lab.cluster.leads import find_leads
     from draftcell.lab.scenario.spec import load_scenario
     from draftcell.lab.scenario.struck import cells_struck
-    from draftcell.net.admin_client import AdminClient
     from draftcell.settings import load_fleet
 
     fleet, scenario = load_fleet(Path(site, "fleet.toml")), load_scenario(Path(site, "scenario.toml"))

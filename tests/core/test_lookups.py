@@ -10,8 +10,8 @@ from contextlib import ExitStack, suppress
 import pytest
 from client.stub_cell import in_loop
 
+from draftcell.admin.client import AdminClient
 from draftcell.cli import enforce
-from draftcell.net.admin_client import AdminClient
 from draftcell.net.websocket import open_directly
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 

@@ -11,10 +11,10 @@ import pytest
 from client.real_cell import cell_in, primary, target, target_text
 from client.stub_cell import in_loop
 
+from draftcell.admin.client import AdminClient
 from draftcell.client import Client, DeniedError, Request, phone_tls
 from draftcell.lab.cluster.fleet import FLEET_FILE
 from draftcell.lab.cluster.processes import running
-from draftcell.net.admin_client import AdminClient
 from draftcell.net.credentials import Credentials
 from draftcell.settings import cell_urls
 

@@ -13,10 +13,10 @@ import pytest
 from model_tools import generate
 from msgspec.structs import replace
 
+from draftcell.admin.client import AdminClient
 from draftcell.lab.cluster.local_cell import PORTS
 from draftcell.lab.cluster.processes import DRAFTCELL, Ports, running
 from draftcell.models.text import ChatMessage, ReplyText
-from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.phone import Request
 from draftcell.settings import Fleet, load_fleet, save_fleet

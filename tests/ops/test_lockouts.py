@@ -13,9 +13,9 @@ from ops.test_rotation import load, reload
 from real_fleet import real_fleet, refusal, until
 from tools import need
 
+from draftcell.admin.client import AdminClient, AdminError
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
-from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.net.security import Security
 from draftcell.settings import Fleet, ServerSettings, TlsSettings, check_addresses
 

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 from real_fleet import OPEN, real_fleet, riders, until
 
+from draftcell.admin.groups import cells_of, groups
 from draftcell.cli.restart import Roll, roll
 from draftcell.lab.cluster.processes import DRAFTCELL
-from draftcell.net.groups import cells_of, groups
 from draftcell.protocol.admin import CellStatus, ServerStatus
 from draftcell.settings import CellSettings, Fleet, ServerSettings, load_fleet
 

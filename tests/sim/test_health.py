@@ -8,9 +8,9 @@ from sim.test_prefill import running as prefilling
 from simulated import LONG, Probe, flowing, running
 from warm import shared
 
+from draftcell.admin.client import AdminClient, AdminError
+from draftcell.admin.overview import overview
 from draftcell.cli import status
-from draftcell.net.admin_client import AdminClient, AdminError
-from draftcell.net.overview import overview
 from draftcell.protocol import phone as wire
 
 

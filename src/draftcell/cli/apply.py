@@ -10,14 +10,14 @@ from typing import Annotated
 import msgspec
 from cyclopts import Parameter
 
+from draftcell.admin.client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
+from draftcell.admin.overview import some
 from draftcell.cli import fleet_option
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
 from draftcell.editions.edition import Edition, FleetFile, latest, next_edition
 from draftcell.editions.shelf import Shelf, Shelved
 from draftcell.errors import UserError
-from draftcell.net.admin_client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
-from draftcell.net.overview import some
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.peer import Record
 from draftcell.records.client import opened

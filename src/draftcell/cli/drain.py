@@ -7,11 +7,11 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
+from draftcell.admin.client import AdminClient, answering
+from draftcell.admin.groups import needed
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AdminClient, answering
-from draftcell.net.groups import needed
 from draftcell.settings import Fleet, ServerSettings
 
 LOOK_EVERY_S = 0.1

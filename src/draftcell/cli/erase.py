@@ -9,10 +9,10 @@ import time
 
 import msgspec
 
+from draftcell.admin.client import AbsentError, AdminClient, AdminError
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AbsentError, AdminClient, AdminError
 from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, StoreError

@@ -9,13 +9,13 @@ from typing import Annotated, Any
 import msgspec
 from cyclopts import Parameter
 
+from draftcell.admin.client import AdminClient, AdminError, RefusedError
+from draftcell.admin.notices import call_board
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
 from draftcell.cli.screen import printable
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.models.notices import Notice, Posting, checked
-from draftcell.net.admin_client import AdminClient, AdminError, RefusedError
-from draftcell.net.notices import call_board
 from draftcell.settings import Fleet
 from draftcell.textfile import read_text
 

@@ -7,11 +7,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from draftcell.admin.client import AdminClient
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.lab.cluster.leads import find_leads
 from draftcell.lab.cluster.readback import Readback
-from draftcell.net.admin_client import AdminClient
 from draftcell.net.clock import RealClock
 from draftcell.settings import Fleet, load_fleet
 

@@ -6,11 +6,11 @@ import time
 from collections.abc import Iterable
 from urllib.parse import urlencode
 
+from draftcell.admin.client import AdminClient, AdminError
+from draftcell.admin.overview import overview
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AdminClient, AdminError
-from draftcell.net.overview import overview
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import CellSettings, Fleet
 

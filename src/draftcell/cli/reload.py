@@ -3,9 +3,9 @@
 import asyncio
 import sys
 
+from draftcell.admin.client import AdminClient, AdminError, ExpiredError
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, named_server
 from draftcell.editions.current import current_fleet
-from draftcell.net.admin_client import AdminClient, AdminError, ExpiredError
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings
 

@@ -9,13 +9,13 @@ from typing import Annotated
 import msgspec
 from cyclopts import Parameter
 
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, answering
+from draftcell.admin.groups import cells_of, groups, needed, unready
+from draftcell.admin.overview import overview, some
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AbsentError, AdminClient, AdminError, answering
-from draftcell.net.groups import cells_of, groups, needed, unready
-from draftcell.net.overview import overview, some
 from draftcell.records.client import opened
 from draftcell.records.lineage import decoded
 from draftcell.records.store import RESTART, Store, StoreError

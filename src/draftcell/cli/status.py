@@ -9,10 +9,10 @@ from cyclopts import Parameter
 from rich.console import Console
 from rich.table import Column, Table
 
+from draftcell.admin.client import STATUS_WITHIN_S, AdminClient
+from draftcell.admin.overview import Overview, overview
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
 from draftcell.editions.current import current_fleet
-from draftcell.net.admin_client import STATUS_WITHIN_S, AdminClient
-from draftcell.net.overview import Overview, overview
 from draftcell.settings import Fleet
 
 PIPED_COLUMNS = 400  # so that a row stays on one line for grep

@@ -3,12 +3,12 @@
 import asyncio
 import sys
 
+from draftcell.admin.client import AdminClient, answering
+from draftcell.admin.overview import some
 from draftcell.cli.apply import ONLY_ABSENT, apply_file
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll
 from draftcell.editions.current import current_fleet
-from draftcell.net.admin_client import AdminClient, answering
-from draftcell.net.overview import some
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 

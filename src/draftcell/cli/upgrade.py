@@ -6,11 +6,11 @@ import time
 from urllib.parse import urlencode
 
 from draftcell import __version__
+from draftcell.admin.client import AdminClient
+from draftcell.admin.overview import overview
 from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.net.admin_client import AdminClient
-from draftcell.net.overview import overview
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 

@@ -6,13 +6,13 @@ from contextlib import suppress
 import msgspec
 from aiohttp import web
 
+from draftcell.admin.client import AdminClient, AdminError, RefusedError
+from draftcell.admin.notices import call_board
 from draftcell.cell.node import Node
 from draftcell.engine.seating.board import Board
 from draftcell.errors import UserError
 from draftcell.models.notices import PUBLISH_WITHIN_S, checked
-from draftcell.net.admin_client import AdminClient, AdminError, RefusedError
 from draftcell.net.credentials import Credentials
-from draftcell.net.notices import call_board
 
 LOOK_EVERY_S = 0.1
 UNSAVED = "the cell has changed servers or stalled, so the notice may or may not be in place; send it again"

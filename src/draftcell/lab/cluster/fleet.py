@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from draftcell.admin.client import AdminClient
 from draftcell.errors import UserError
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.etcd import LocalEtcd
@@ -19,7 +20,6 @@ from draftcell.lab.faults.relay import Route
 from draftcell.lab.faults.routes import STORE, paths
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.models.load import STAND_IN
-from draftcell.net.admin_client import AdminClient
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import ControlSettings, RecordSettings, load_fleet, save_fleet
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from draftcell.net.admin_client import AdminClient
+from draftcell.admin.client import AdminClient
 from draftcell.protocol.admin import CellStatus, ServerStatus
 from draftcell.settings import ServerSettings
 

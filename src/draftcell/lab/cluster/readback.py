@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from draftcell.admin.client import AdminClient, AdminError
 from draftcell.history import History
 from draftcell.lab.cluster.leads import Lead
-from draftcell.net.admin_client import AdminClient, AdminError
 from draftcell.ports import Clock
 from draftcell.settings import Fleet
 

@@ -3,11 +3,11 @@
 import asyncio
 from collections.abc import Container
 
+from draftcell.admin.client import AdminClient, AdminError
+from draftcell.admin.notices import call_board
 from draftcell.history import History
 from draftcell.lab.scenario import notices
 from draftcell.lab.scenario.spec import Scenario
-from draftcell.net.admin_client import AdminClient, AdminError
-from draftcell.net.notices import call_board
 from draftcell.ports import Clock
 from draftcell.settings import Fleet
 

@@ -5,10 +5,10 @@ from math import inf
 
 import msgspec
 
+from draftcell.admin.client import AdminClient
+from draftcell.admin.overview import overview
 from draftcell.cell.node import Node
-from draftcell.net.admin_client import AdminClient
 from draftcell.net.credentials import Credentials
-from draftcell.net.overview import overview
 from draftcell.settings import Fleet
 
 FRESH_S = 2.0

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from draftcell.net.overview import Overview
+from draftcell.admin.overview import Overview
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 

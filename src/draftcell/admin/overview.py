@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 
-from draftcell.net.admin_client import AdminError
+from draftcell.admin.client import AdminError
 from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
 from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet

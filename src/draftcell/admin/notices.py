@@ -2,9 +2,9 @@
 
 import asyncio
 
+from draftcell.admin.client import STATUS_WITHIN_S, AdminClient, AdminError
 from draftcell.errors import UserError
 from draftcell.models.notices import PUBLISH_WITHIN_S
-from draftcell.net.admin_client import STATUS_WITHIN_S, AdminClient, AdminError
 from draftcell.settings import Fleet, ServerSettings
 
 
