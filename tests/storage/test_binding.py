@@ -18,8 +18,9 @@ from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.records.binding import Binding
-from draftcell.records.client import CellRecords, open_registry, open_store
+from draftcell.records.client import CellRecords, open_store, opened_for_command
 from draftcell.records.lineage import read_stamp
+from draftcell.records.registry import Registry
 from draftcell.records.store import StoreError
 from draftcell.server.adoption import Adoption
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings
@@ -217,8 +218,8 @@ def test_a_running_server_follows_a_new_etcd_only_once_it_is_adopted(tmp_path):
             await etcd.ready()
             with pytest.raises(StoreError, match="adopt-store"):
                 await server.call("read", 0)
-            async with open_registry(fleet) as registry:
-                await registry.adopt(server.binding.lineage)
+            async with opened_for_command(fleet.records) as store:
+                await Registry(store, fleet).adopt(server.binding.lineage)
             assert await server.call("read", 0) is None
             assert await server.call("swap", 0, None, b"a") is True
 

@@ -4,8 +4,9 @@ import pytest
 import uvloop
 
 from draftcell.errors import UserError
-from draftcell.records.client import open_registry
+from draftcell.records.client import opened_for_command
 from draftcell.records.lineage import Stamp
+from draftcell.records.registry import Registry
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings
 
 
@@ -17,8 +18,8 @@ def call(tmp_path, monkeypatch):
 
     async def as_release(release, method, *arguments):
         monkeypatch.setattr("draftcell.records.registry.__version__", release)
-        async with open_registry(fleet) as registry:
-            return await getattr(registry, method)(*arguments)
+        async with opened_for_command(fleet.records) as store:
+            return await getattr(Registry(store, fleet), method)(*arguments)
 
     return lambda *arguments: uvloop.run(as_release(*arguments))
 

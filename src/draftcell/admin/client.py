@@ -3,9 +3,10 @@
 import asyncio
 import secrets
 from collections.abc import AsyncIterator, Iterable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from http import HTTPStatus
 from typing import Self
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -115,6 +116,12 @@ class AdminClient:
                 return server.name, error
 
         return dict(await asyncio.gather(*map(ask, servers)))
+
+    async def recover(self, server: ServerSettings, cell: int, without: Iterable[str]) -> None:
+        """No failure is reported, since only a later status shows whether the cell has recovered."""
+        query = urlencode([("without", name) for name in without])
+        with suppress(AdminError):
+            await self.call("POST", server, f"/cells/{cell}/recover?{query}")
 
     async def sessions(self, server: ServerSettings, cell: int) -> list[StoredSession]:
         """All that the cell has saved. Only its serving primary answers."""

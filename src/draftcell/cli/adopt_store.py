@@ -3,16 +3,20 @@
 import asyncio
 from pathlib import Path
 
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile
+from draftcell.cli.options import (
+    LOCAL_FLEET,
+    FleetPath,
+)
 from draftcell.editions import edition
 from draftcell.editions.shelf import kept_edition
 from draftcell.errors import UserError
-from draftcell.records.client import open_registry
+from draftcell.records.client import opened_for_command
 from draftcell.records.lineage import Lineage, read_stamp
+from draftcell.records.registry import Registry
 from draftcell.settings import Fleet
 
 
-def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
+def adopt_store(*, data: Path, fleet: FleetPath = LOCAL_FLEET) -> None:
     """Make the record store in the fleet file the fleet's own, after the old one was lost. No session is lost.
 
     The new store may be empty or restored from a snapshot. The old one must be gone for good. Running servers follow
@@ -34,5 +38,5 @@ def adopt_store(*, data: Path, fleet: FleetFile = LOCAL_FLEET) -> None:
 
 
 async def _adopt(fleet: Fleet, held: Lineage) -> Lineage:
-    async with open_registry(fleet) as registry:
-        return await registry.adopt(held)
+    async with opened_for_command(fleet.records) as store:
+        return await Registry(store, fleet).adopt(held)

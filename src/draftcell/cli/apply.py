@@ -5,14 +5,12 @@ import sys
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Annotated
 
 import msgspec
-from cyclopts import Parameter
 
 from draftcell.admin.client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
 from draftcell.admin.overview import some
-from draftcell.cli import fleet_option
+from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
 from draftcell.editions.edition import Edition, FleetFile, latest, next_edition
@@ -20,12 +18,11 @@ from draftcell.editions.shelf import Shelf, Shelved
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.peer import Record
-from draftcell.records.client import opened
+from draftcell.records.client import opened_for_command
 from draftcell.records.lineage import decoded
-from draftcell.records.store import LINEAGE, Store, StoreError
+from draftcell.records.store import LINEAGE, Store
 from draftcell.settings import Fleet, ServerSettings, check_addresses
 
-ONLY_ABSENT = 3
 UNKNOWN = "unknown"  # stands for the settings of a fleet that has run, if nothing that answers has them
 
 Answers = Mapping[str, ServerStatus | AdminError]
@@ -33,10 +30,10 @@ Answers = Mapping[str, ServerStatus | AdminError]
 
 def apply(
     *,
-    fleet: fleet_option.FleetFile = fleet_option.LOCAL_FLEET,
-    check: Annotated[bool, Parameter(negative=())] = False,
-    deleting: fleet_option.Names = None,
-    over: fleet_option.Names = None,
+    fleet: FleetPath = LOCAL_FLEET,
+    check: bool = False,
+    deleting: Several | None = None,
+    over: Several | None = None,
 ) -> None:
     """Show what an edit of the fleet file changes, have every server check it, and then give it to them all.
 
@@ -64,24 +61,21 @@ async def apply_file(
 ) -> int:
     file = FleetFile(path)
     check_addresses(fleet := file.fleet(Edition(file.shared)))
-    async with opened(file.own.records) as store, AdminClient(fleet) as admin:
+    async with opened_for_command(file.own.records) as store, AdminClient(fleet) as admin:
         shelf = Shelf(store, file.own)
-        try:
-            found = await shelf.read()
-            servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
-            answers, known = await _survey(admin, file, servers, found)
-            edition = _edit(file, known, answers, deleting, over)
-            await _check_sites(store, fleet, [file.fleet(each) for each in known if each.settings], answers, deleting)
-            await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
-            if not known and UNKNOWN not in over and await store.read(LINEAGE):
-                why = "no server answers and the record store has no settings, so nothing shows what this would delete"
-                raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
-            if check:
-                return 0
-            if not (shelf.holds(found, edition) or await shelf.write(found, edition)):
-                raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
-        except StoreError as error:
-            raise UserError(f"the record store does not answer, so run this again: {store.name}: {error}") from None
+        found = await shelf.read()
+        servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
+        answers, known = await _survey(admin, file, servers, found)
+        edition = _edit(file, known, answers, deleting, over)
+        await _check_sites(store, fleet, [file.fleet(each) for each in known if each.settings], answers, deleting)
+        await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
+        if not known and UNKNOWN not in over and await store.read(LINEAGE):
+            why = "no server answers and the record store has no settings, so nothing shows what this would delete"
+            raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
+        if check:
+            return 0
+        if not (shelf.holds(found, edition) or await shelf.write(found, edition)):
+            raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
     if not file.note_base(edition.id):
         print(f'cannot write {path}, so put edition = "{edition.id}" at its top', file=sys.stderr)
     told = [server for name, server in servers.items() if name in answering(answers) or fleet.server(name)]

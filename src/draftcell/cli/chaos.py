@@ -8,23 +8,27 @@ from collections.abc import Iterator
 from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
-from typing import BinaryIO
+from typing import Annotated, BinaryIO
 
 import msgspec
 from rich.console import Console
 from rich.progress import track
 
+from draftcell.cli.options import within
 from draftcell.errors import UserError
 from draftcell.lab.sim.chaos import CROWD, FLEETS, Outcome, run_seed
 from draftcell.lab.sim.findings import Harm
 
+Seed = Annotated[int, within(0, 2**31 - 1)]
+Count = Annotated[int, within(1, 2**31 - 1)]
+
 
 def chaos(
     *,
-    seeds: int = 100,
-    first: int = 0,
-    jobs: int | None = None,
-    replay: int | None = None,
+    seeds: Count = 100,
+    first: Seed = 0,
+    jobs: Count | None = None,
+    replay: Seed | None = None,
     only: str | None = None,
     out: Path | None = None,
 ) -> None:
@@ -47,16 +51,9 @@ def chaos(
     out
         A file for each seed's outcome, as a line of JSON, written as the seed ends.
     """
-    for flag, value, least in (("seeds", seeds, 1), ("first", first, 0), ("jobs", jobs, 1), ("replay", replay, 0)):
-        if value is not None and not least <= value < 2**31:
-            raise UserError(f"--{flag}: must be from {least} to {2**31 - 1}")
     if only not in (None, *FLEETS):
         raise UserError(f"--only: must be one of {', '.join(FLEETS)}")
-    try:
-        file = Path(out or os.devnull).open("wb", buffering=0)  # noqa: SIM115
-    except OSError as error:
-        raise UserError(f"{out}: {error.strerror}") from error
-    with file:
+    with Path(out or os.devnull).open("wb", buffering=0) as file:
         runs = _runs(range(first, first + seeds), jobs, only) if replay is None else [run_seed(replay, print, only)]
         outcomes = [_shown(outcome, file) for outcome in runs]
     failed = sum(bool(outcome.failure) for outcome in outcomes)

@@ -9,16 +9,15 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack
 from typing import Annotated, NamedTuple
 
-from cyclopts import Parameter, validators
 from rich.console import Console
 
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.main import INTERRUPTED
+from draftcell.cli.options import ReplyTokens, Temperature, within
 from draftcell.cli.screen import ReplyScreen, printable
 from draftcell.client import Client, ClientError, Finish, Request, RequestError, chat_blocks
 from draftcell.models.chats import escaped_reply
 from draftcell.models.text import ChatMessage, ReplyText, Text
-from draftcell.protocol.limits import MAX_REPLY_TOKENS, MAX_TEMPERATURE
 from draftcell.protocol.requests import ENGINE_FAILED
 
 HINT_AFTER_S = 2.0
@@ -31,9 +30,9 @@ def chat(
     connection: Connection | None = None,
     station: str | None = None,
     system: str | None = None,
-    max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
-    temperature: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=MAX_TEMPERATURE))] = 0.0,
-    seed: Annotated[int | None, Parameter(validator=validators.Number(gte=0, lt=2**64))] = None,
+    max_tokens: ReplyTokens = 256,
+    temperature: Temperature = 0.0,
+    seed: Annotated[int | None, within(0, 2**64 - 1)] = None,
 ) -> None:
     """Ask questions and watch the replies stream, with drafted text dim until it is final.
 

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
-from cyclopts import App, CycloptsError, Group, config
+from cyclopts import App, CycloptsError, Group, Parameter, config
 
 from draftcell import __version__
 from draftcell.errors import UserError
@@ -72,11 +72,7 @@ Any flag can also come from the environment, as `DRAFTCELL_FLEET` for `--fleet`,
 `./draftcell.toml`, as `fleet = "..."` under `[status]`. A flag beats the environment, which beats the file.
 """
 
-app = App(
-    name="draftcell",
-    help=HELP,
-    version=__version__,
-)
+app = App(name="draftcell", help=HELP, version=__version__, default_parameter=Parameter(negative=()))
 for title, commands in COMMANDS.items():
     group = Group.create_ordered(title)
     for place, (name, summary) in enumerate(commands.items()):

@@ -9,9 +9,9 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Annotated
 
-from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
+from draftcell.cli.options import within
 from draftcell.models.base import Verdict, Verifier
 from draftcell.models.conformance import ALONE, TRIALS, Examiner, NonconformingError, Trial, make_requests
 from draftcell.models.load import PLUGIN, load_verifier
@@ -33,8 +33,8 @@ def conform(
     *,
     fleet: Path | None = None,
     seed: int | None = None,
-    prompt_tokens: Annotated[int, Parameter(validator=validators.Number(gte=16, lte=32_768))] = 1200,
-    reply_tokens: Annotated[int, Parameter(validator=validators.Number(gte=4, lte=MAX_REPLY_TOKENS))] = 40,
+    prompt_tokens: Annotated[int, within(16, 32_768)] = 1200,
+    reply_tokens: Annotated[int, within(4, MAX_REPLY_TOKENS)] = 40,
 ) -> None:
     """Check that an engine gives the same replies however they are batched, drafted, prefilled and dropped.
 

@@ -9,9 +9,9 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated
 
-from cyclopts import Parameter, validators
+from cyclopts import Parameter
 
-from draftcell.cli.fleet_option import LOCAL_FLEET
+from draftcell.cli.options import LOCAL_FLEET, Seconds, within
 from draftcell.cli.screen import printable
 from draftcell.cli.token_file import TokenFile, is_staff
 from draftcell.client import Client, ClientError, find_station, load_drafter, load_text, phone_tls
@@ -38,11 +38,11 @@ STAND_IN_AGREEMENT = 0.8
 class Connection:
     url: str | None = None
     """The fleet's URL, such as https://help.example, which gives a station's cell, servers, model and drafter."""
-    server: Annotated[list[str] | None, Parameter(negative=())] = None
+    server: list[str] | None = None
     """A server of the cell, as ws://HOST:PORT or wss://HOST:PORT; may be repeated."""
     fleet: Path | None = None
     """The fleet file that gives the servers, model, TLS and credentials. Default: that of `draftcell up`."""
-    cell: Annotated[int, Parameter(validator=validators.Number(gte=0, lt=2**31))] = 0
+    cell: Annotated[int, within(0, 2**31 - 1)] = 0
     """The cell's number."""
     token_file: Path | None = None
     """A file of phone tokens from the operator, one a line. Replace it at any time to renew them."""
@@ -52,7 +52,7 @@ class Connection:
     """The cell's model, for its tokenizer and chat template. Default: the stand-in."""
     drafter: str | None = None
     """A file from `draftcell ngrams`, a small model with the same tokenizer, or "none"."""
-    patience_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=86_400))] = 15.0
+    patience_s: Seconds = 15.0
     """Give a reply up after this long without progress from the cell."""
 
 

@@ -3,13 +3,10 @@
 import asyncio
 import sys
 import time
-from typing import Annotated
-
-from cyclopts import Parameter
 
 from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.groups import needed
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds, named_server
+from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.settings import Fleet, ServerSettings
@@ -21,9 +18,9 @@ def drain(
     server: str,
     /,
     *,
-    fleet: FleetFile = LOCAL_FLEET,
-    undo: Annotated[bool, Parameter(negative=())] = False,
-    erase: Annotated[bool, Parameter(negative=())] = False,
+    fleet: FleetPath = LOCAL_FLEET,
+    undo: bool = False,
+    erase: bool = False,
     timeout_s: Seconds = 60.0,
 ) -> None:
     """Move a server's work to the others, and wait until it is safe to stop.

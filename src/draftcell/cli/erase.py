@@ -10,7 +10,7 @@ import time
 import msgspec
 
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
@@ -20,10 +20,9 @@ from draftcell.sessions.erasures import owner, writes
 from draftcell.settings import Fleet, ServerSettings
 
 RETRY_S = 0.5
-ONLY_ABSENT = 3
 
 
-def erase(phone: str, /, *, id: str | None = None, fleet: FleetFile = LOCAL_FLEET, timeout_s: Seconds = 15.0) -> None:
+def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEET, timeout_s: Seconds = 15.0) -> None:
     """Erase one rider's sessions from every copy, in every cell.
 
     Exits with 0 once no server's files hold them. Exits with 3 if only servers that do not answer are left, each of

@@ -9,9 +9,10 @@ from typing import Annotated
 
 import msgspec
 import uvloop
-from cyclopts import Parameter, validators
+from cyclopts import Parameter
 
 from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.options import ReplyTokens, within
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
@@ -20,7 +21,7 @@ from draftcell.models.load import for_many_users
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import prepare, stop_signal
 from draftcell.net.tls import server_context
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_REPLY_TOKENS
+from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.settings import Origin, TlsSettings
 
 PHONES = 256
@@ -35,28 +36,26 @@ def gateway(
     *,
     connection: Connection | None = None,
     host: str = "127.0.0.1",
-    port: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=65_535))] = 8000,
-    api_key: Annotated[
-        list[str] | None, Parameter(env_var="DRAFTCELL_API_KEY", env_var_split=_whole, negative=())
-    ] = None,
+    port: Annotated[int, within(0, 65_535)] = 8000,
+    api_key: Annotated[list[str] | None, Parameter(env_var="DRAFTCELL_API_KEY", env_var_split=_whole)] = None,
     # Gains: a web page can call it; nothing was measured. Off since any page in the user's browser can reach loopback.
     # Name your own app's origin when it is a page. See journal/credentials.md.
-    allow_origin: Annotated[list[str] | None, Parameter(negative=())] = None,
-    model_alias: Annotated[list[str] | None, Parameter(negative=())] = None,
+    allow_origin: list[str] | None = None,
+    model_alias: list[str] | None = None,
     cert: Path | None = None,
     key: Path | None = None,
     # Gains: no certificate; no speed was measured. Off since the API key and prompts would be readable. Turn it on only
     # on an encrypted network. journal/gateway.md has the gateway's design, and nothing on this switch.
-    plaintext: Annotated[bool, Parameter(negative=())] = False,
-    station: Annotated[list[str] | None, Parameter(negative=())] = None,
-    phones: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_ADMITTED))] = None,
+    plaintext: bool = False,
+    station: list[str] | None = None,
+    phones: Annotated[int | None, within(1, MAX_ADMITTED)] = None,
     # Gains: service_tier "priority" goes ahead of riders. Off since any caller may ask for it. Turn it on for a gateway
     # that only staff can call. See journal/staff.md.
-    staff_phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=MAX_ADMITTED))] = 0,
+    staff_phones: Annotated[int, within(0, MAX_ADMITTED)] = 0,
     staff_token_file: Path | None = None,
-    queue: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 256,
-    max_tokens: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = None,
-    drain_s: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=86_400))] = 60.0,
+    queue: Annotated[int, within(0)] = 256,
+    max_tokens: ReplyTokens | None = None,
+    drain_s: Annotated[float, within(0, 86_400)] = 60.0,
 ) -> None:
     """Serve an OpenAI-compatible endpoint that drafts on this device and hides failovers.
 

@@ -3,8 +3,7 @@
 from pathlib import Path
 from typing import Annotated
 
-from cyclopts import Parameter, validators
-
+from draftcell.cli.options import within
 from draftcell.errors import UserError
 from draftcell.guess.index import START
 from draftcell.guess.samples import read_samples
@@ -22,7 +21,7 @@ def ngrams(
     /,
     *,
     model: str,
-    megabytes: Annotated[float, Parameter(validator=validators.Number(gte=0.001, lte=64))] = 1.0,
+    megabytes: Annotated[float, within(0.001, 64)] = 1.0,
 ) -> None:
     """Build the table from which phones draft with no model, out of sample replies.
 

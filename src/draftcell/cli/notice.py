@@ -4,14 +4,13 @@ import asyncio
 import sys
 import time
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
-from cyclopts import Parameter
 
 from draftcell.admin.client import AdminClient, AdminError, RefusedError
 from draftcell.admin.notices import call_board
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Seconds
+from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds
 from draftcell.cli.screen import printable
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
@@ -29,8 +28,8 @@ def notice(
     *,
     file: Path | None = None,
     tools: Path | None = None,
-    clear: Annotated[bool, Parameter(negative=())] = False,
-    fleet: FleetFile = LOCAL_FLEET,
+    clear: bool = False,
+    fleet: FleetPath = LOCAL_FLEET,
     timeout_s: Seconds = 15.0,
 ) -> None:
     """Publish a station's notice and tools in place of the last, or show those that it has.

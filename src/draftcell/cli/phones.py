@@ -4,11 +4,10 @@ import re
 import time
 from contextlib import closing
 from pathlib import Path
-from typing import Annotated
 
 import uvloop
-from cyclopts import Parameter
 
+from draftcell.cli.options import Several
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.lab.phones.load import run_phones
@@ -24,7 +23,7 @@ def phones(
     /,
     *,
     fleet: Path,
-    shaper: Annotated[list[str], Parameter(consume_multiple=True, negative=())],
+    shaper: Several,
     history: Path,
     start_at: float | None = None,
     part: str = "0/1",
@@ -63,17 +62,13 @@ def phones(
         if all(known.id != needed for known in settings.cells):
             raise UserError(f"{fleet}: cells: the scenario needs cell {needed}")
     prepare()
-    try:
-        events = History(history)
-    except OSError as error:
-        raise UserError(f"{history}: cannot write the history: {error.strerror}") from error
 
-    async def run() -> None:
+    async def run(events: History) -> None:
         start = time.time() if start_at is None else start_at
         await run_phones(plan, specs, settings, shapers, start, events, stop_signal())
 
-    with closing(events):
-        uvloop.run(run())
+    with closing(History(history)) as events:
+        uvloop.run(run(events))
 
 
 def _parse_shaper(text: str) -> tuple[int, Address]:

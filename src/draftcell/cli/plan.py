@@ -14,6 +14,7 @@ import msgspec
 from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
+from draftcell.cli.options import within
 from draftcell.engine.prefill.budget import NEW_PART
 from draftcell.errors import UserError
 from draftcell.lab.plan.costs import measure_costs
@@ -32,15 +33,15 @@ def plan(
     /,
     *,
     fleet: Path | None = None,
-    rate: Annotated[float, Parameter(validator=validators.Number(gte=0.5, lte=1000))] = 5.0,
+    rate: Annotated[float, within(0.5, 1000)] = 5.0,
     first_token_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=600))] = 2.0,
-    arrivals_s: Annotated[float | None, Parameter(validator=validators.Number(gte=0.05, lte=1000))] = None,
+    arrivals_s: Annotated[float | None, within(0.05, 1000)] = None,
     prompt_file: Path | None = None,
     crowd: str = "ranked",
     samples: Path | None = None,
     system_file: Path | None = None,
     drafter: str | None = None,
-    processes: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
+    processes: Annotated[int | None, within(1)] = None,
 ) -> None:
     """Measure an engine on this machine, and say how many riders a station can serve with each kind of draft.
 

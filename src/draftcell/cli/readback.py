@@ -35,11 +35,7 @@ def readback(*, fleet: Path, history: Path, cell: int | None = None) -> None:
     settings = load_fleet(fleet)
     if cell is not None and all(each.id != cell for each in settings.cells):
         raise UserError(f"--cell {cell}: {fleet} has no such cell")
-    try:
-        events = History(history)
-    except OSError as error:
-        raise UserError(f"{history}: cannot write the history: {error.strerror}") from None
-    with closing(events):
+    with closing(History(history)) as events:
         if problems := asyncio.run(_read(settings, cell, events)):
             raise UserError("; ".join(problems))
 

@@ -4,11 +4,16 @@ import asyncio
 import sys
 import time
 from collections.abc import Iterable
-from urllib.parse import urlencode
 
-from draftcell.admin.client import AdminClient, AdminError
+from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import overview
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.cli.options import (
+    LOCAL_FLEET,
+    FleetPath,
+    Seconds,
+    Several,
+    named_server,
+)
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
@@ -19,8 +24,8 @@ LOOK_EVERY_S = 0.2
 
 def recover(
     *cells: int,
-    without: Names = None,
-    fleet: FleetFile = LOCAL_FLEET,
+    without: Several | None = None,
+    fleet: FleetPath = LOCAL_FLEET,
     timeout_s: Seconds = 30.0,
 ) -> None:
     """Move on cells that wait for a lost record, or for servers that are gone for good. Exits with 1 if it cannot.
@@ -51,44 +56,46 @@ def recover(
 async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str], timeout_s: float) -> bool:
     """Each look asks a server once, however many cells it holds."""
     holders = {cell.id: [name for name in fleet.candidates(cell) if name not in gone] for cell in cells}
-    query, deadline = urlencode([("without", name) for name in gone]), time.monotonic() + timeout_s
+    deadline = time.monotonic() + timeout_s
     asked, silent, done = set[int](), set[str](), True
     async with AdminClient(fleet) as admin:
-        answers = await admin.statuses(server for server in fleet.servers if server.name in gone)
-        if up := [name for name, answer in answers.items() if isinstance(answer, ServerStatus)]:
-            raise UserError(f"--without: {up[0]} is running, so it is not gone")
-        if gone:
-            print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")
-        for site in sorted({cell.site for cell in cells if cell.site and set(cell.site) <= set(gone)}):
-            print(f"Empty the data folders of {' and '.join(site)} before they start again, or they may serve alone.")
+        await _give_up(admin, fleet, cells, gone)
         while holders:
             names, late = {name for each in holders.values() for name in each}, time.monotonic() > deadline
             answers = await admin.statuses(server for server in fleet.servers if server.name in names)
-            before, silent = silent, {name for name, answer in answers.items() if isinstance(answer, AdminError)}
-            waiting = _waiting(fleet, answers.values(), gone)
+            up = answering(answers)
+            silent_before, silent = silent, answers.keys() - up.keys()
+            waiting = _waiting(fleet, up.values(), gone)
             for view in (view for view in overview(fleet, answers).cells if view.cell in holders):
-                down = ", ".join(name for name in holders[view.cell] if name in silent and name in before)
+                down = ", ".join(name for name in holders[view.cell] if name in silent & silent_before)
                 if view.serving and view.cell not in waiting:
                     outcome = "recovered" if view.cell in asked else "nothing to recover"
                     leader = f"{view.primary} leads epoch {view.epoch}, with {view.sessions:,} sessions"
                     print(f"cell {view.cell}: {outcome}; {leader}")
+                    del holders[view.cell]
                 elif down or late:
                     why = f"it can be recovered once {down} answers, or is named in --without" if down else view.note
                     print(f"cell {view.cell}: {why}", file=sys.stderr)
+                    del holders[view.cell]
                     done = False
-                else:
-                    continue
-                del holders[view.cell]
             asked.update(ready := [cell for cell in holders if silent.isdisjoint(holders[cell])])
-            calls = [(named_server(fleet, name), f"/cells/{c}/recover?{query}") for c in ready for name in holders[c]]
-            await asyncio.gather(
-                *(admin.call("POST", *call) for call in calls), return_exceptions=True
-            )  # it looks next
+            calls = (admin.recover(named_server(fleet, name), cell, gone) for cell in ready for name in holders[cell])
+            await asyncio.gather(*calls)
             await asyncio.sleep(LOOK_EVERY_S if holders else 0)
     return done
 
 
-def _waiting(fleet: Fleet, answers: Iterable[ServerStatus | AdminError], gone: list[str]) -> set[int]:
+async def _give_up(admin: AdminClient, fleet: Fleet, cells: list[CellSettings], gone: list[str]) -> None:
+    """Make sure that those servers do not answer, and say what going on without them costs."""
+    if up := list(answering(await admin.statuses(server for server in fleet.servers if server.name in gone))):
+        raise UserError(f"--without: {up[0]} is running, so it is not gone")
+    if gone:
+        print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")
+    for site in sorted({cell.site for cell in cells if cell.site and set(cell.site) <= set(gone)}):
+        print(f"Empty the data folders of {' and '.join(site)} before they start again, or they may serve alone.")
+
+
+def _waiting(fleet: Fleet, up: Iterable[ServerStatus], gone: list[str]) -> set[int]:
     """The cells that wait for a server that is given up."""
-    reports = (report for answer in answers if isinstance(answer, ServerStatus) for report in answer.cells)
+    reports = (report for status in up for report in status.cells)
     return {each.cell for each in reports if any(name in gone or fleet.server(name) is None for name in each.awaited)}

@@ -4,7 +4,7 @@ import asyncio
 import sys
 
 from draftcell.admin.client import AdminClient, AdminError, ExpiredError
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, named_server
+from draftcell.cli.options import LOCAL_FLEET, FleetPath, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings
@@ -13,7 +13,7 @@ RELOAD_WITHIN_S = 300.0  # a large corpus is indexed first
 AT_ONCE = 8  # with a new password, each logs in to every member of etcd, which hashes slowly
 
 
-def reload(*servers: str, fleet: FleetFile = LOCAL_FLEET) -> None:
+def reload(*servers: str, fleet: FleetPath = LOCAL_FLEET) -> None:
     """Make servers read their own files again: the fleet file, secrets, certificates, corpus and files for phones.
 
     Exits with 1 if any did not; those keep their old settings. Each server reads the copies on its own machine, so put

@@ -4,15 +4,13 @@ import asyncio
 import sys
 import time
 from collections.abc import Collection, Iterator
-from typing import Annotated
 
 import msgspec
-from cyclopts import Parameter
 
 from draftcell.admin.client import AbsentError, AdminClient, AdminError, answering
 from draftcell.admin.groups import cells_of, groups, needed, unready
 from draftcell.admin.overview import overview, some
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
@@ -44,9 +42,9 @@ class StoppedError(Exception):
 
 def restart(
     *servers: str,
-    fleet: FleetFile = LOCAL_FLEET,
-    without: Names = None,
-    afresh: Annotated[bool, Parameter(negative=())] = False,
+    fleet: FleetPath = LOCAL_FLEET,
+    without: Several | None = None,
+    afresh: bool = False,
     timeout_s: Seconds = WHOLE_WITHIN_S,
 ) -> None:
     """Restart the servers in groups that share no cell. Each drains first, so phones see only handovers.

@@ -3,17 +3,18 @@
 from dataclasses import dataclass
 from typing import Annotated
 
-from cyclopts import Parameter, validators
+from cyclopts import Parameter
 
+from draftcell.cli.options import within
 from draftcell.lab.cluster.runner import Setup
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.settings import ControlSettings, PolicyName
 
 _CONTROL = ControlSettings()
-Length = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=MAX_DRAFT_TOKENS))]
+Length = Annotated[int, within(0, MAX_DRAFT_TOKENS)]
 
 
-@Parameter(name="*", negative=())
+@Parameter(name="*")
 @dataclass(frozen=True, kw_only=True)
 class PolicyOptions:
     """
@@ -28,7 +29,7 @@ class PolicyOptions:
     draft_ahead
         Under `lockstep` and `loose`, a phone drafts for the next round while the others are verified.
     floor
-        The tokens a second that `flow` tries to give every phone. Left out, it is from 2 to 5, as far as that is cheap.
+        The tokens a second that `flow` tries to give every phone. Left out, it is from 2 to 6, as far as that is cheap.
     admit_to_floor
         Under `flow`, seat only as many phones as can have that floor, or 5 if it is left out.
     equal_shares
@@ -42,7 +43,7 @@ class PolicyOptions:
     tree_tokens: Length = 0
     fill_slots: bool = False
     draft_ahead: bool = False
-    floor: Annotated[float | None, Parameter(validator=validators.Number(gte=0, lte=1000))] = None
+    floor: Annotated[float | None, within(0, 1000)] = None
     admit_to_floor: bool = False
     equal_shares: bool = False
     seed: int | None = None
@@ -60,7 +61,7 @@ class PolicyOptions:
         )
 
 
-@Parameter(name="*", negative=())
+@Parameter(name="*")
 @dataclass(frozen=True, kw_only=True)
 class RunOptions(PolicyOptions):
     """
@@ -80,7 +81,7 @@ class RunOptions(PolicyOptions):
     # Gains: a real fleet's handshakes, which took a power cut from 1.81 s to 2.64 s. Off since those need more cores.
     # Turn it on to time faults as they would be in a station. See journal/figures-0.2.0.md.
     secure: bool = False
-    load_processes: Annotated[int, Parameter(validator=validators.Number(gte=1))] = Setup().load_processes
+    load_processes: Annotated[int, within(1)] = Setup().load_processes
 
     def setup(self, policy: PolicyName) -> Setup:
         return Setup(self.control(policy), self.etcd, self.secure, self.load_processes)

@@ -8,17 +8,17 @@ from pathlib import Path
 from typing import IO, Annotated
 
 import msgspec
-from cyclopts import Parameter, validators
 from msgspec import Struct
 from rich.console import Console
 from rich.progress import track
 
 from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.options import ReplyTokens, Temperature, within
 from draftcell.client import Client, ClientError, RefusedError, Request, RequestError, chat_blocks
 from draftcell.errors import UserError
 from draftcell.jsonlines import read_lines
 from draftcell.models.text import ChatMessage
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_REPLY_TOKENS, MAX_TEMPERATURE
+from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.textfile import read_text
 
 
@@ -34,9 +34,9 @@ def samples(
     *,
     connection: Connection | None = None,
     system_file: Path | None = None,
-    max_tokens: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_REPLY_TOKENS))] = 256,
-    temperature: Annotated[float, Parameter(validator=validators.Number(gte=0, lte=MAX_TEMPERATURE))] = 0.0,
-    phones: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=MAX_ADMITTED))] = 32,
+    max_tokens: ReplyTokens = 256,
+    temperature: Temperature = 0.0,
+    phones: Annotated[int, within(1, MAX_ADMITTED)] = 32,
 ) -> None:
     """Ask a running cell your sample questions, and write its replies as a file for the fleet's `corpus`.
 

@@ -4,12 +4,12 @@ import asyncio
 
 import msgspec
 
-from draftcell.cli import fleet_option
+from draftcell.cli.options import LOCAL_FLEET, FleetPath
 from draftcell.editions.current import stored_edition
 from draftcell.editions.edition import FleetFile
 
 
-def settings(*, fleet: fleet_option.FleetFile = fleet_option.LOCAL_FLEET) -> None:
+def settings(*, fleet: FleetPath = LOCAL_FLEET) -> None:
     """Print the settings that were last applied, with this machine's credentials, as a fleet file to edit.
 
     Example: `draftcell settings --fleet /etc/draftcell/fleet.toml > /etc/draftcell/edit.toml`

@@ -4,10 +4,8 @@ import sys
 from pathlib import Path
 from typing import Annotated
 
-from cyclopts import Parameter, validators
-
+from draftcell.cli.options import within
 from draftcell.cli.run_options import PolicyOptions
-from draftcell.errors import UserError
 from draftcell.lab.report.summary import print_summary
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim import run
@@ -24,7 +22,7 @@ def simulate(
     *,
     policy: PolicyName = "flow",
     out: Path | None = None,
-    cores: Annotated[int, Parameter(validator=validators.Number(gte=1))] = 1,
+    cores: Annotated[int, within(1)] = 1,
     options: PolicyOptions = DEFAULTS,
 ) -> None:
     """Run a scenario as `bench` does, but in virtual time and in one process. Exits with 1 if a promise was broken.
@@ -43,12 +41,10 @@ def simulate(
         Of each server. With more than one, a hub's cells run in workers that share its verifier.
     """
     plan, control = load_scenario(scenario, options.seed), options.control(policy)
+    if out is not None:
+        out.mkdir(parents=True, exist_ok=True)
     try:
-        if out is not None:
-            out.mkdir(parents=True, exist_ok=True)
         report = run.simulate(plan, control, out, Hardware(cores=cores))
-    except OSError as error:
-        raise UserError(f"{out}: {error.strerror}") from error
     except ViolationError as error:
         sys.exit(f"draftcell: {error}")
     print_summary(report)

@@ -3,14 +3,10 @@
 from pathlib import Path
 from typing import Annotated
 
-from cyclopts import Parameter, validators
-
-from draftcell.errors import UserError
+from draftcell.cli.options import Several, within
 from draftcell.lab.cluster.site import write_site
 from draftcell.lab.scenario.spec import FIRST_PORT, load_scenario
 from draftcell.settings import ControlSettings, PolicyName
-
-Several = Annotated[list[str], Parameter(consume_multiple=True, negative=())]
 
 
 def stage(
@@ -23,8 +19,8 @@ def stage(
     out: Path,
     policy: PolicyName = "flow",
     # As `secure` in `RunOptions`, which says what it gains, why it is off, and when to turn it on.
-    tls: Annotated[bool, Parameter(negative=())] = False,
-    port: Annotated[int, Parameter(validator=validators.Number(gte=1, lte=60_000))] = FIRST_PORT,
+    tls: bool = False,
+    port: Annotated[int, within(1, 60_000)] = FIRST_PORT,
 ) -> None:
     """Write the files for running a scenario on separate machines, and print what each machine runs.
 
@@ -49,10 +45,6 @@ def stage(
     port
         The first port. Each server takes three, and each cell two.
     """
-    plan = load_scenario(scenario)
-    try:
-        commands = write_site(plan, ControlSettings(policy=policy), servers, shapers, etcd, tls, port, out)
-    except OSError as error:
-        raise UserError(f"{out}: cannot write the files there: {error.strerror}") from None
-    for host, command in commands:
+    plan, control = load_scenario(scenario), ControlSettings(policy=policy)
+    for host, command in write_site(plan, control, servers, shapers, etcd, tls, port, out):
         print(f"{host}\t{command}")

@@ -2,28 +2,25 @@
 
 import asyncio
 import sys
-from typing import Annotated
 
 import msgspec
-from cyclopts import Parameter
 from rich.console import Console
 from rich.table import Column, Table
 
 from draftcell.admin.client import STATUS_WITHIN_S, AdminClient
 from draftcell.admin.overview import Overview, overview
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.settings import Fleet
 
 PIPED_COLUMNS = 400  # so that a row stays on one line for grep
-NOT_ALL_BACK = 3
 
 
 def status(
     *,
-    without: Names = None,
-    fleet: FleetFile = LOCAL_FLEET,
-    json: Annotated[bool, Parameter(negative=())] = False,
+    without: Several | None = None,
+    fleet: FleetPath = LOCAL_FLEET,
+    json: bool = False,
     timeout_s: Seconds = STATUS_WITHIN_S,
 ) -> None:
     """Show what is wrong, and then every cell's primary, standbys, phones, goodput and riders' rates.
@@ -51,7 +48,7 @@ def status(
     else:
         _show(seen)
     awaited = {each.name for each in seen.servers if not each.up or (each.catching_up and not each.draining)} - excused
-    sys.exit(1 if not all(cell.serving for cell in seen.cells) else NOT_ALL_BACK if awaited else 0)
+    sys.exit(1 if not all(cell.serving for cell in seen.cells) else ONLY_ABSENT if awaited else 0)
 
 
 async def _look(fleet: Fleet, timeout_s: float) -> Overview:

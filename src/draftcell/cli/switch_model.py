@@ -5,15 +5,17 @@ import sys
 
 from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import some
-from draftcell.cli.apply import ONLY_ABSENT, apply_file
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.cli.apply import apply_file
+from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll
 from draftcell.editions.current import current_fleet
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 
 
-def switch_model(*, fleet: FleetFile = LOCAL_FLEET, without: Names = None, timeout_s: Seconds = WHOLE_WITHIN_S) -> None:
+def switch_model(
+    *, fleet: FleetPath = LOCAL_FLEET, without: Several | None = None, timeout_s: Seconds = WHOLE_WITHIN_S
+) -> None:
     """Apply the fleet file, and restart in safe groups the servers whose `[model]` or `[pilot]` it changes.
 
     Running replies finish on the model that began them, and its last verifiers wait for that. A dead server takes the

@@ -4,10 +4,10 @@ import asyncio
 from pathlib import Path
 from typing import Annotated
 
-from cyclopts import Parameter, validators
 from msgspec import ValidationError, convert
 from msgspec.structs import replace
 
+from draftcell.cli.options import within
 from draftcell.errors import UserError
 from draftcell.lab.cluster.local_cell import PORTS, prepare_fleet, run_cell
 from draftcell.lab.cluster.processes import interruptible
@@ -18,13 +18,13 @@ from draftcell.textfile import read_text
 def up(
     *,
     data: Path = Path("draftcell-data"),
-    phones: Annotated[int, Parameter(validator=validators.Number(gte=0, lte=10_000))] = 0,
-    cells: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=16))] = None,
-    site_disk: Annotated[bool, Parameter(negative=())] = False,
+    phones: Annotated[int, within(0, 10_000)] = 0,
+    cells: Annotated[int | None, within(1, 16)] = None,
+    site_disk: bool = False,
     model: str | None = None,
-    prefix: Annotated[list[str] | None, Parameter(negative=())] = None,
+    prefix: list[str] | None = None,
     policy: PolicyName | None = None,
-    port: Annotated[int | None, Parameter(validator=validators.Number(gte=1, lte=65_536 - PORTS))] = None,
+    port: Annotated[int | None, within(1, 65_536 - PORTS)] = None,
 ) -> None:
     """Start a whole cell on this machine, and keep it running until Ctrl-C. A server that dies is started again.
 

@@ -3,26 +3,25 @@
 import asyncio
 import sys
 import time
-from urllib.parse import urlencode
 
 from draftcell import __version__
-from draftcell.admin.client import AdminClient
+from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import overview
-from draftcell.cli.fleet_option import LOCAL_FLEET, FleetFile, Names, Seconds, named_server
+from draftcell.cli.options import (
+    LOCAL_FLEET,
+    FleetPath,
+    Seconds,
+    Several,
+    named_server,
+)
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 
 LOOK_EVERY_S = 0.2
 
 
-def upgrade(
-    *,
-    without: Names = None,
-    fleet: FleetFile = LOCAL_FLEET,
-    timeout_s: Seconds = 300.0,
-) -> None:
+def upgrade(*, without: Several | None = None, fleet: FleetPath = LOCAL_FLEET, timeout_s: Seconds = 300.0) -> None:
     """Wait until every server runs this release and every cell is served. Exits with 1 if that does not happen.
 
     Install the release everywhere, start this command, and then restart all servers at once.
@@ -46,11 +45,11 @@ def upgrade(
 
 async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
     """Returns what is left to do."""
-    said, query = "", urlencode([("without", name) for name in dead])
+    said = ""
     async with AdminClient(fleet) as admin:
         while True:
             answers = await admin.statuses(fleet.servers)
-            up = {name: answer for name, answer in answers.items() if isinstance(answer, ServerStatus)}
+            up = answering(answers)
             if alive := sorted(dead & up.keys()):
                 raise UserError(f"--without: {alive[0]} is running, so upgrade it with the others")
             new = {name: status for name, status in up.items() if status.release == __version__}
@@ -67,9 +66,9 @@ async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
             if left != said:
                 print(said := left, flush=True)
             calls = (
-                admin.call("POST", named_server(fleet, name), f"/cells/{cell.cell}/recover?{query}")
+                admin.recover(named_server(fleet, name), cell.cell, dead)
                 for name, status in new.items()
                 for cell in status.cells
                 if cell.awaited and dead.issuperset(cell.awaited)
             )
-            await asyncio.gather(asyncio.sleep(LOOK_EVERY_S), *calls, return_exceptions=True)  # the next look repeats
+            await asyncio.gather(asyncio.sleep(LOOK_EVERY_S), *calls)

@@ -10,9 +10,8 @@ from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.records.binding import Binding
 from draftcell.records.pacing import Lane
-from draftcell.records.registry import Registry
 from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
-from draftcell.settings import Fleet, RecordSettings
+from draftcell.settings import RecordSettings
 
 T = TypeVar("T")
 
@@ -150,10 +149,10 @@ async def opened(settings: RecordSettings) -> AsyncIterator[Store]:
 
 
 @asynccontextmanager
-async def open_registry(fleet: Fleet) -> AsyncIterator[Registry]:
-    """For an operator's command."""
-    async with opened(fleet.records) as store:
+async def opened_for_command(settings: RecordSettings) -> AsyncIterator[Store]:
+    """A server tries a silent store again, and an operator's command leaves that to the operator."""
+    async with opened(settings) as store:
         try:
-            yield Registry(store, fleet)
+            yield store
         except StoreError as error:
             raise UserError(f"the record store does not answer, so run this again: {store.name}: {error}") from None
