@@ -17,13 +17,13 @@ from msgspec.structs import replace
 
 from draftcell.guess.samples import read_samples
 from draftcell.lab.phones import asking
+from draftcell.lab.phones.ranked_drafter import PacedRankedDrafter
+from draftcell.lab.phones.recorded_drafters import RankedRecordedDrafter
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.models.ngrams.build import build_table
 from draftcell.models.ngrams.drafter import Guesser, NgramDrafter
 from draftcell.models.ngrams.table import Table
-from draftcell.models.standin.ranked_drafter import PacedRankedDrafter
-from draftcell.models.standin.recorded_drafters import RankedRecordedDrafter
 from draftcell.models.standin.recording import Ids
 from draftcell.settings import ControlSettings
 

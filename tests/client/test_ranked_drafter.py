@@ -4,7 +4,7 @@ from client.scripted import Clock
 from scipy import stats
 
 from draftcell.lab.check.target import target_reply
-from draftcell.models.standin.ranked_drafter import RankedHashDrafter
+from draftcell.lab.phones.ranked_drafter import RankedHashDrafter
 from draftcell.protocol.phone import Request
 
 REQUEST = Request("Next train to Harrow?", 2, 8000)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from draftcell.control.estimates import phones
 from draftcell.control.estimates.trust import Trust
+from draftcell.lab.phones.ranked_drafter import RankedHashDrafter
 from draftcell.lab.sim.run import simulate
-from draftcell.models.standin.ranked_drafter import RankedHashDrafter
 from draftcell.protocol.trees import CODES, confidence_code
 from draftcell.sessions.drafts import HeldDraft
 from draftcell.settings import ControlSettings

@@ -6,6 +6,7 @@ import pytest
 from recorded import recorded_scenario, write_lines
 
 from draftcell.errors import UserError
+from draftcell.lab.phones.recorded_drafters import RankedRecordedDrafter, RecordedDrafter
 from draftcell.lab.report.report import assess
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.cluster import as_events
@@ -13,7 +14,6 @@ from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.world import World
 from draftcell.models.base import CHAIN, Job
 from draftcell.models.standin.hashed import HashVerifier
-from draftcell.models.standin.recorded_drafters import RankedRecordedDrafter, RecordedDrafter
 from draftcell.models.standin.recording import load_recording
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ControlSettings, ModelSettings

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from simulated import fleet, tokens_s
 
 from draftcell.control.estimates.phones import Estimates
+from draftcell.lab.phones.ranked_drafter import PacedRankedDrafter
 from draftcell.lab.sim.run import simulate
-from draftcell.models.standin.ranked_drafter import PacedRankedDrafter
 
 MARK = 0.651  # the agreement of the four phones whose drafters fail
 guess = PacedRankedDrafter.guess

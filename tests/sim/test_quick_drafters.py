@@ -4,8 +4,8 @@ from itertools import pairwise
 
 from simulated import events, fleet
 
+from draftcell.lab.phones.ranked_drafter import RankedHashDrafter
 from draftcell.models.ngrams.drafter import NgramDrafter
-from draftcell.models.standin.ranked_drafter import RankedHashDrafter
 
 
 def acks(**keys):

@@ -2,11 +2,11 @@
 
 import random
 
+from draftcell.lab.phones.ranked_drafter import RankedHashDrafter
+from draftcell.lab.phones.recorded_drafters import RankedRecordedDrafter, RecordedDrafter
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw, random_text
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.standin.drafter import HashDrafter
-from draftcell.models.standin.ranked_drafter import RankedHashDrafter
-from draftcell.models.standin.recorded_drafters import RankedRecordedDrafter, RecordedDrafter
 from draftcell.models.standin.recording import Recording
 from draftcell.ports import Clock
 

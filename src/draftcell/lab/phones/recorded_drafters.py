@@ -6,9 +6,9 @@ or to judge an earlier token, leaks the answer.
 
 from collections.abc import Callable, Sequence
 
+from draftcell.lab.phones.ranked_drafter import PacedRankedDrafter
 from draftcell.models.base import Guesses
 from draftcell.models.standin.drafter import PacedDrafter
-from draftcell.models.standin.ranked_drafter import PacedRankedDrafter
 from draftcell.models.standin.recording import Recording
 from draftcell.ports import Clock
 from draftcell.protocol.phone import Request
