@@ -10,8 +10,7 @@ from model_tools import Bench, Session
 from draftcell.cli.chat import Conversation, Said
 from draftcell.models.base import Job, Verdict
 from draftcell.models.standin.words import VOCABULARY, Words
-from draftcell.models.stops import cut_at_stop
-from draftcell.models.text import ChatMessage, ReplyText, reply_text
+from draftcell.models.text import ChatMessage, ReplyText, reply_text, stops_of
 from draftcell.protocol.phone import Finish, Request
 
 
@@ -70,7 +69,9 @@ def test_reader_and_verifier_stop_at_the_same_token_however_the_bytes_are_split(
     text, shown, position = ReplyText(Spelled, stops), "", 0
     while position < len(tokens) and not text.stopped:
         run = tokens[position : position + data.draw(st.integers(1, 5))]
-        verdict = cut_at_stop(Job(b"", request, tokens, position, []), Verdict(run, Finish.NOT_YET), Spelled.piece)
+        verdict = stops_of(Spelled, request.stop).cut(
+            Job(b"", request, tokens, position, []), Verdict(run, Finish.NOT_YET)
+        )
         shown += text.feed(run)
         position += len(verdict.tokens)
         assert text.stopped == (verdict.finish == Finish.STOP_STRING)

@@ -41,6 +41,20 @@ class Job(Struct, gc=False):
     prefill: int = 0  # tokens of the own text to add to those
     check: bool = True  # only if the text is then whole; a job that is not checked yields no token
 
+    def usable_rows(self, vocabulary: int, deepest: int) -> dict[tuple[int, int], int]:
+        """The draft as a map from a row and a token to the row that holds that token. Row 0 is the end of the text.
+
+        Equal siblings share a row. An id that the model lacks is a mismatch, so it and all under it are left out.
+        """
+        rows: dict[tuple[int, int], int] = {}
+        placed = {-1: (0, 0)}  # each node's row and depth
+        for node, (token, parent) in enumerate(zip(self.draft, self.parents, strict=False)):
+            if parent in placed and 0 <= token < vocabulary:
+                row, depth = placed[parent]
+                if depth < deepest:
+                    placed[node] = rows.setdefault((row, token), len(rows) + 1), depth + 1
+        return rows
+
 
 class Verdict(Struct, array_like=True, gc=False):
     """The draft's longest matching path and one more token of the target's, cut where the reply ends.
@@ -61,7 +75,37 @@ class Verified(Struct, gc=False):
     cached: int = 0  # tokens held after the batch
 
 
-class Verifier(Protocol):
+class RequestReader(Protocol):
+    """The part of a verifier that looks at requests. The defaults are for one that reads any request at once."""
+
+    text: "Text"
+
+    def objection(self, request: Request) -> str:
+        """Why this model cannot answer the request, as far as it knows without delay; or nothing."""
+
+    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+        """Give `done` the whole objection to a new request, and the seconds that finding it took.
+
+        Work that has no small bound is done elsewhere, so `done` may come at once or later.
+        """
+        done(self.objection(request), 0.0)
+
+    def at_hand(self, request: Request) -> bool:
+        """Whether `parts` would answer without delay. If not, the request is read elsewhere, for a later call."""
+        return True
+
+    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
+        """These sessions may come to this server all at once. It may read them elsewhere, to have them at hand."""
+        return
+
+    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
+        """How it would cache the request: the parts that others may share, in order, then the rest under `session`.
+
+        A shared part's key follows from `request.salt` and all the text up to its end, alike on every server.
+        """
+
+
+class Verifier(RequestReader, Protocol):
     """Runs one batch at a time. The server decides what it prefills and what it drops, and keeps within its limits."""
 
     max_batch: int
@@ -74,32 +118,8 @@ class Verifier(Protocol):
     tokenizer: int  # the tokenizer's fingerprint, as in a phone's hello
 
     @property
-    def text(self) -> "Text": ...
-
-    @property
     def patience_s(self) -> float:
         """A batch that is overdue by this much means that the verifier has hung."""
-
-    def objection(self, request: Request) -> str:
-        """Why this model cannot answer the request, as far as it knows without delay; or nothing."""
-
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
-        """Give `done` the whole objection to a new request, and the seconds that finding it took.
-
-        Work that has no small bound is done elsewhere, so `done` may come at once or later.
-        """
-
-    def at_hand(self, request: Request) -> bool:
-        """Whether `parts` would answer without delay. If not, the request is read elsewhere, for a later call."""
-
-    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
-        """These sessions may come to this server all at once. It may read them elsewhere, to have them at hand."""
-
-    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        """How it would cache the request: the parts that others may share, in order, then the rest under `session`.
-
-        A shared part's key follows from `request.salt` and all the text up to its end, alike on every server.
-        """
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """Start a batch, or queue it behind the one that is running. Draft tokens may be any integers."""

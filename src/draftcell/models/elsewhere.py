@@ -19,4 +19,4 @@ class Elsewhere(HashVerifier):
 
     def __init__(self, settings: ModelSettings, clock: Clock, text: Text) -> None:
         super().__init__(replace(settings, prefill_token_ms=settings.prefill_token_ms or USUAL_PREFILL_TOKEN_MS), clock)
-        self.text, self.tokenizer = text, text.tokenizer  # type: ignore[assignment]
+        self.text, self.tokenizer = text, text.tokenizer

@@ -51,9 +51,9 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
     return RealVerifier(model, settings, clock)
 
 
-async def load_tried_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Verifier:
+async def load_tried_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
     """One that may serve. A built-in model has had its trial as it loaded, of every bit of its logits."""
-    verifier = load_verifier(settings, clock, server)
+    verifier = load_verifier(settings, clock)
     if settings.name.startswith(PLUGIN):
         await try_engine(verifier, settings.name)
     return verifier
@@ -122,7 +122,7 @@ def load_drafter(name: str, threads: int = 1, *, text: Text | None = None) -> Ra
     """A small model's drafter, or that of a file of n-grams, which also copies from the prompt if it is given `text`.
 
     Call inside the event loop that it is to emit on. Drafters share the weights or the table.
-    The stand-in's drafter needs a simulated phone's speed and agreement, so it belongs to the lab.
+    The stand-in's drafter is not made here, since it needs a simulated phone's speed and agreement.
     """
     if is_table(name):
         return NgramDrafter(_load_table(name), text)

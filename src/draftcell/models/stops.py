@@ -55,11 +55,6 @@ class Stops:
         return verdict
 
 
-def cut_at_stop(job: Job, verdict: Verdict, piece: Callable[[int], bytes]) -> Verdict:
-    """Applies the request's stop strings, for a model that has no control tokens or stop strings of its own."""
-    return Stops(job.request.stop, piece, {}).cut(job, verdict)
-
-
 def text_bytes(symbols: str) -> bytes:
     """Control tokens are left out."""
     return symbols.encode("latin-1", "ignore")

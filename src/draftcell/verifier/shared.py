@@ -1,7 +1,7 @@
 """A worker's share of the verifier, which its batch loop takes for a whole one."""
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from itertools import islice
 from typing import Protocol
 
@@ -11,8 +11,7 @@ from msgspec.structs import replace
 from draftcell.control.estimates.cost import DELAY_SMOOTHING, VerifierCost
 from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.runner import BatchRunner
-from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, Verified, Verifier
-from draftcell.models.text import Text
+from draftcell.models.base import CHAIN, NO_LIMIT, Job, RequestReader, Verified, Verifier
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
@@ -29,21 +28,6 @@ class OwnerPort(Protocol):
     def submit(self, given: Slice) -> None: ...
 
     def demand(self, demand: Demand) -> None: ...
-
-
-class Reader(Protocol):
-    """The part of a `Verifier` that looks at requests, and runs no batch."""
-
-    @property
-    def text(self) -> Text: ...
-
-    def objection(self, request: Request) -> str: ...
-
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None: ...
-
-    def at_hand(self, request: Request) -> bool: ...
-
-    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]: ...
 
 
 class Facts(Struct, frozen=True):
@@ -94,12 +78,12 @@ class SharedVerifier:
 
     cache_sequences = NO_LIMIT
 
-    def __init__(self, port: OwnerPort, reader: Reader, facts: Facts, terms: Terms, clock: Clock) -> None:
+    def __init__(self, port: OwnerPort, reader: RequestReader, facts: Facts, terms: Terms, clock: Clock) -> None:
         self.max_batch, self.max_batch_tokens = terms.slots, facts.max_batch_tokens
         self.cache_tokens, self.context_tokens = facts.cache_tokens, facts.context_tokens
         self.obeys, self.fingerprint, self.tokenizer = facts.obeys, facts.fingerprint, facts.tokenizer
         self.text, self.objection, self.vet, self.parts = reader.text, reader.objection, reader.vet, reader.parts
-        self.at_hand = reader.at_hand
+        self.at_hand, self.read_ahead = reader.at_hand, reader.read_ahead
         self.cost = SliceCost(terms)
         self.prefill = Prefill(self, self.cost)
         self.prefill.cache.limit = min(terms.room, facts.cache_tokens)
@@ -115,9 +99,6 @@ class SharedVerifier:
     @property
     def patience_s(self) -> float:
         return self.cost.terms.patience_s
-
-    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
-        pass
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         rows, sent = [], self._requests

@@ -10,7 +10,7 @@ from draftcell.errors import UserError
 from draftcell.lab.scenario import yardstick
 from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.run import simulate
-from draftcell.models.standin.cache import TOKEN_BYTES
+from draftcell.models.standin.words import TOKEN_BYTES
 from draftcell.protocol.limits import MAX_PROMPT_BYTES
 from draftcell.settings import ControlSettings
 

@@ -13,7 +13,7 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from draftcell.models.base import NO_LIMIT, Job, Part, Verdict, Verified
+from draftcell.models.base import NO_LIMIT, Job, Part, RequestReader, Verdict, Verified
 from draftcell.models.memo import Memo
 from draftcell.models.plugin import reading
 from draftcell.models.plugin.find import loading
@@ -22,6 +22,7 @@ from draftcell.models.plugin.recovery import BLAMED, Supervisor
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
 from draftcell.models.plugin.splits import Splits
 from draftcell.models.stops import Stops
+from draftcell.models.text import Text
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import SESSION_ID_BYTES, Finish, Request
@@ -39,7 +40,7 @@ Queue = Literal["new", "grammars", "saved"]
 log = logging.getLogger(__name__)
 
 
-class PluginVerifier:
+class PluginVerifier(RequestReader):
     """Owns the plug-in's processes, and the threads that wait for them. It weeds drafts, and decides where replies end.
 
     Unless it is `forgiving`, the first failure of a batch is raised.
@@ -64,7 +65,8 @@ class PluginVerifier:
             stack.callback(lambda: self._supervisor.process.close())  # the process may be replaced
             for reader, _ in self._vetters.values():
                 reader.ready()  # or one that is killed or stopped before its first call would fail that call
-            self.text = ReadText(self._reader)
+            self._read_text = ReadText(self._reader)
+            self.text: Text = self._read_text
             self._stack = stack.pop_all()
         self._traits = traits = self._supervisor.traits
         self.tokenizer = self.text.tokenizer
@@ -191,7 +193,8 @@ class PluginVerifier:
         parts = self.parts(job.session, job.request)
         if self.cache_tokens and job.check and job.cached + job.prefill != parts[-1].tokens + job.position:
             self._blame(job.request)  # its parts are not those by which it was cached, so its text would be wrong
-        draft, parents = _usable(job, self._traits.vocabulary, self._room(job, parts) - 1)
+        rows = job.usable_rows(self._traits.vocabulary, self._room(job, parts) - 1)
+        draft, parents = [token for _, token in rows], [row - 1 for row, _ in rows]
         return replace(job, tokens=job.tokens[: job.position], draft=draft, parents=parents), parts
 
     def _room(self, job: Job, parts: tuple[Part, ...]) -> int:
@@ -221,7 +224,7 @@ class PluginVerifier:
         else:
             verdict = Verdict(tokens, Finish.LENGTH if len(tokens) >= self._room(job, parts) else Finish.NOT_YET)
         if tokens and (request.stop or self.text.stop_strings):
-            stops = Stops((*request.stop, *self.text.stop_strings), self.text.sure_piece, self.text.controls)
+            stops = Stops((*request.stop, *self.text.stop_strings), self._read_text.sure_piece, self.text.controls)
             try:
                 return stops.cut(job, verdict)
             except ReadError as error:
@@ -253,13 +256,3 @@ def _with_own_keys(jobs: list[Job]) -> list[Job]:
             job = replace(job, session=blake2b(job.session, digest_size=SESSION_ID_BYTES).digest())
         apart[job.session] = job
     return list(apart.values())
-
-
-def _usable(job: Job, vocabulary: int, deepest: int) -> tuple[list[int], list[int]]:
-    """The draft and its parents, without ids that the model lacks, repeated guesses, or tokens past the reply's end."""
-    edges: dict[tuple[int, int], int] = {}
-    places = {-1: (-1, 0)}  # each kept node's new number, and its depth
-    for node, (parent, token) in enumerate(zip(job.parents, job.draft, strict=False)):
-        if parent in places and 0 <= token < vocabulary and places[parent][1] < deepest:
-            places[node] = edges.setdefault((places[parent][0], token), len(edges)), places[parent][1] + 1
-    return [token for _, token in edges], [parent for parent, _ in edges]

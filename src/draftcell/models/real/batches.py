@@ -67,22 +67,10 @@ def _plan(model: Model, cache: KvCache, job: Job, prompt: Prompt, spans: list[Sp
         return None
     context = cache.hold(job.session, text[:-1], context, spans)
     room = min(job.request.max_tokens, model.context_tokens - prompt.length) - job.position
-    children = _usable_nodes(job, model.vocabulary, room - 1)
+    children = job.usable_rows(model.vocabulary, room - 1)
     parents, drafted = zip((-1, int(text[-1])), *children, strict=True)
     spans.append(cache.branch(context, drafted, parents))
     return _Check(spans[-1], children, room)
-
-
-def _usable_nodes(job: Job, vocabulary: int, deepest: int) -> dict[tuple[int, int], int]:
-    """An id that the model lacks is a mismatch, so nothing under it needs checking. Equal siblings share a row."""
-    children: dict[tuple[int, int], int] = {}
-    placed = {-1: (0, 0)}  # each node's row and depth
-    for node, (token, parent) in enumerate(zip(job.draft, job.parents, strict=False)):
-        if parent in placed and 0 <= token < vocabulary:
-            row, depth = placed[parent]
-            if depth < deepest:
-                placed[node] = children.setdefault((row, token), len(children) + 1), depth + 1
-    return children
 
 
 def _judge(

@@ -3,13 +3,13 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from msgspec.structs import replace
 
-from draftcell.models.base import NO_LIMIT, UNVETTED, Job, Part, Verified
+from draftcell.models.base import NO_LIMIT, UNVETTED, Job, Part, RequestReader, Verified
 from draftcell.models.memo import Memo, digest
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
@@ -18,6 +18,7 @@ from draftcell.models.real.grammars import NoAnswerError
 from draftcell.models.real.markers import ESCAPE
 from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import Prompt, split_prompt
+from draftcell.models.text import Text
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Decoding, Request
@@ -32,7 +33,7 @@ SHORT_CHARS = 8192  # tokenised in 4 ms, which is less than a wait for the next 
 BAD_GRAMMAR = "grammar is not supported as it is: {}"
 
 
-class RealVerifier:
+class RealVerifier(RequestReader):
     """Owns a KV cache, and runs the batches that it is given on the model's thread, in order. It decides nothing."""
 
     obeys = frozenset(Decoding.__struct_fields__)
@@ -44,7 +45,7 @@ class RealVerifier:
         self.cache_tokens = settings.cache_tokens or max(settings.cache_mb * 2**20 // model.slot_bytes, 1)
         self.context_tokens = model.context_tokens
         self.tokenizer = model.text.tokenizer
-        self.text = model.text
+        self.text: Text = model.text
         self.fingerprint = (
             f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, "
             f"context {self.context_tokens}, arithmetic {model.arithmetic[:12]}"
@@ -100,25 +101,13 @@ class RealVerifier:
         else:
             answer(*read())
 
-    def at_hand(self, request: Request) -> bool:
-        return True
-
-    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
-        pass
-
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         prompt = self._prompt(request)
         return *(Part(key, len(tokens)) for key, tokens in prompt.shared.items()), Part(session, len(prompt.own))
 
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         """If the model raises, so does a callback on the server's thread, and the batch is never answered."""
-        copies = [
-            (
-                replace(job, tokens=job.tokens[: job.position], draft=job.draft[:], parents=job.parents[:]),
-                self._prompt(job.request),
-            )
-            for job in jobs
-        ]
+        copies = [(_snapshot(job), self._prompt(job.request)) for job in jobs]
         work = self._loop.run_in_executor(self._model.thread, self._verify, copies)
 
         def answer(work: asyncio.Future[tuple[Verified, list[Request]]]) -> None:
@@ -151,3 +140,8 @@ class RealVerifier:
         typical = not empty and all(verdict.spent_s < TYPICAL_GRAMMAR_S for verdict in verdicts)
         costly = [job.request for job in empty if self._chooser.matches[job.session].costly]
         return Verified(verdicts, start, self._clock.time(), typical, self._cache.tokens), costly
+
+
+def _snapshot(job: Job) -> Job:
+    """For the model's thread, since the server's goes on changing a session's reply and draft."""
+    return replace(job, tokens=job.tokens[: job.position], draft=job.draft[:], parents=job.parents[:])

@@ -5,20 +5,15 @@ from hashlib import sha256
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job, Part
 from draftcell.models.memo import Memo
+from draftcell.models.standin.words import Words
 from draftcell.protocol.phone import Request, encode
-
-TOKEN_BYTES = 4
-
-
-def count_tokens(text: str) -> int:
-    return -(-len(text.encode()) // TOKEN_BYTES)
 
 
 def _cut(salted: tuple[tuple[str, ...], tuple[bytes, ...]]) -> tuple[Part, ...]:
     parts, key = [], b""
     for block, salt in zip(*salted, strict=True):
         key = sha256(encode((key, salt, block))).digest()[:16]
-        parts.append(Part(key, count_tokens(block)))
+        parts.append(Part(key, Words.count(block)))
     return tuple(parts)
 
 
@@ -27,7 +22,7 @@ _shared_parts = Memo(_cut, 4096)
 
 def parts(session: bytes, request: Request) -> tuple[Part, ...]:
     salts = tuple(map(request.salt, range(len(request.prefix))))
-    return (*_shared_parts((request.prefix, salts)), Part(session, count_tokens(request.prompt)))
+    return (*_shared_parts((request.prefix, salts)), Part(session, Words.count(request.prompt)))
 
 
 class CountingCache:

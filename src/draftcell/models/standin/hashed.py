@@ -8,13 +8,13 @@ from random import Random
 from struct import Struct
 
 from draftcell.errors import BrokenPromiseError
-from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, Verdict, Verified
+from draftcell.models.base import CHAIN, NO_LIMIT, Job, Part, RequestReader, Verdict, Verified
 from draftcell.models.standin import cache as hashed_cache
 from draftcell.models.standin.recording import Ids, load_recording
 from draftcell.models.standin.words import END_TOKEN as END_TOKEN
 from draftcell.models.standin.words import VOCABULARY as VOCABULARY
 from draftcell.models.standin.words import Words
-from draftcell.models.stops import cut_at_stop
+from draftcell.models.text import Text, stops_of
 from draftcell.ports import Clock
 from draftcell.protocol.phone import Finish, Request
 from draftcell.settings import ModelSettings
@@ -69,7 +69,7 @@ def _replay(job: Job, reply: list[int]) -> Verdict:
     return Verdict(tokens, Finish.END_TOKEN if tokens[-1] in Ids.end_tokens else Finish.LENGTH)
 
 
-class HashVerifier:
+class HashVerifier(RequestReader):
     patience_s = 0.7
     tokenizer = TOKENIZER
     context_tokens = cache_sequences = NO_LIMIT
@@ -82,7 +82,7 @@ class HashVerifier:
         self._recording = load_recording(settings.replies) if settings.replies else None
         self.fingerprint = "recorded text" if self._recording else f"hash, seed {settings.seed}"
         self.fingerprint *= not settings.absent
-        self.text = Ids() if self._recording else Words()
+        self.text: Text = Ids() if self._recording else Words()
         self._settings = settings
         self._clock = clock
         self._busy_until = 0.0
@@ -94,15 +94,6 @@ class HashVerifier:
 
     def objection(self, request: Request) -> str:
         return ""
-
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
-        done(self.objection(request), 0.0)
-
-    def at_hand(self, request: Request) -> bool:
-        return True
-
-    def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
-        pass
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return hashed_cache.parts(session, request)
@@ -159,7 +150,7 @@ class HashVerifier:
         return verdict
 
     def _check_to_stop(self, job: Job) -> Verdict:
-        return cut_at_stop(job, self._check(job), self.text.piece)
+        return stops_of(self.text, job.request.stop).cut(job, self._check(job))
 
     def _check(self, job: Job) -> Verdict:
         """A prompt that was not recorded, such as the server's probe, gets the hash."""

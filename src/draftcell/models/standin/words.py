@@ -15,7 +15,7 @@ SECOND_HALVES = range(9, 17)
 
 _SYLLABLES = [consonant + vowel for consonant in "bdfghklmnprstvwz" for vowel in "aeiou"]
 _ENDINGS = ("", "n", "l", "s", "r")
-_BYTES_PER_TOKEN = 4
+TOKEN_BYTES = 4
 
 
 class Words:
@@ -32,9 +32,10 @@ class Words:
         template = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}assistant:"
         return {TEXT_FILE: text_file(self, VOCABULARY, ChatRules(template))}
 
-    def count(self, prompt: str) -> int:
+    @staticmethod
+    def count(prompt: str) -> int:
         """The stand-in hashes a prompt's bytes and never splits it, so this is a typical tokenizer's count."""
-        return math.ceil(len(prompt.encode()) / _BYTES_PER_TOKEN)
+        return math.ceil(len(prompt.encode()) / TOKEN_BYTES)
 
     def piece(self, token: int) -> bytes:
         if not END_TOKEN < token < VOCABULARY:

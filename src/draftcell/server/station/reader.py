@@ -4,9 +4,9 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
 from typing import cast
 
-from draftcell.models.base import Part
+from draftcell.models.base import Part, RequestReader
 from draftcell.models.memo import Memo
-from draftcell.models.text import ChatMessage, Tool
+from draftcell.models.text import ChatMessage, Text, Tool
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 from draftcell.server.station.channel import Channel, WaitingChannel
@@ -34,11 +34,11 @@ class StationText:
         return cast("bytes", self._piece(token))
 
 
-class StationReader:
-    """Fills `Reader`. It waits for the station a few times for each session, and never for a turn."""
+class StationReader(RequestReader):
+    """It waits for the station a few times for each session, and never for a turn."""
 
     def __init__(self, channel: Channel, waiting: WaitingChannel) -> None:
-        self.text = StationText(waiting)
+        self.text: Text = StationText(waiting)
         self._channel = channel
         self._waiting = waiting
         self._parts = Memo[tuple[bytes, Request], tuple[Part, ...]](lambda key: waiting.ask("parts", *key), MAX_SEATS)

@@ -16,7 +16,7 @@ from aiohttp import web
 
 from draftcell.cell.node import Node
 from draftcell.disk.folder import DataFolder, FolderPart
-from draftcell.models.base import Verified
+from draftcell.models.base import RequestReader, Verified
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.process import crash
 from draftcell.net.security import Security
@@ -42,7 +42,7 @@ from draftcell.server.station.reader import StationReader
 from draftcell.settings import Fleet, ModelSettings
 from draftcell.streams import finish_log
 from draftcell.verifier.messages import Demand, Slice, Terms
-from draftcell.verifier.shared import Reader, SharedVerifier
+from draftcell.verifier.shared import SharedVerifier
 
 NO_FRONT = 0  # as a process id, since the station reports on the fronts
 
@@ -171,7 +171,7 @@ class Worker:
         if (receiver := self._peers.pop(number, None)) is not None:
             receiver.closed(reason)
 
-    def _reader(self, model: ModelSettings) -> Reader:
+    def _reader(self, model: ModelSettings) -> RequestReader:
         if model.name == STAND_IN:  # which has nothing to load
             return load_verifier(model, self._clock)
         return StationReader(self.channel, WaitingChannel(self._waiting))
