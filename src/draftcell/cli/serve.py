@@ -8,9 +8,12 @@ from cyclopts import Parameter, validators
 
 from draftcell.errors import UserError
 from draftcell.net.process import prepare
+from draftcell.net.tls import authorities_hidden
 from draftcell.protocol.workers import MOST_WORKERS
-from draftcell.server.site import Launch
-from draftcell.server.start import run_server
+
+with authorities_hidden():
+    from draftcell.server.site import Launch
+    from draftcell.server.start import run_server
 
 
 def serve(

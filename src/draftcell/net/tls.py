@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import ssl
+from collections.abc import Iterator
 from pathlib import Path
 
 from draftcell.errors import UserError
@@ -33,6 +35,17 @@ def client_context(settings: TlsSettings | None, *, identify: bool = False) -> s
     if identify and settings.cert is not None:
         _load_certificate(context, settings.cert, settings.key)
     return context
+
+
+@contextlib.contextmanager
+def authorities_hidden() -> Iterator[None]:
+    """Importing aiohttp reads the system's twice, which is a tenth of a start. A server passes contexts of its own."""
+    usual, os.environ["SSL_CERT_FILE"] = os.environ.copy(), os.devnull
+    try:
+        yield
+    finally:
+        del os.environ["SSL_CERT_FILE"]
+        os.environ.update(usual)
 
 
 def renew(listener: asyncio.Server, context: ssl.SSLContext | None) -> None:

@@ -22,13 +22,14 @@ def plan_workers(fleet: Fleet, name: str, cores: int, asked: int | None = None) 
         if (asked or 1) > 1:
             raise UserError("--workers: a server with disk_only runs as one process")
         return ONE
+    if not asked and model.max_batch <= ONE_CORE_SLOTS:
+        return ONE
     held = [cell for cell in fleet.cells if name in fleet.candidates(cell)]
     homes = [cell.home for cell in sorted(held, key=lambda cell: fleet.candidates(cell).index(name))]
     # Each home's cells go to different workers, and first those that it would inherit.
     held.sort(key=lambda cell: (homes.index(cell.home), fleet.candidates(cell).index(name)))
     largest = max(Counter(cell.home for cell in held).values(), default=1)
-    useful = model.max_batch // WORKER_SLOTS if model.max_batch > ONE_CORE_SLOTS else 1
-    count = asked or min(largest, useful, cores, MOST_WORKERS)
+    count = asked or min(largest, model.max_batch // WORKER_SLOTS, cores, MOST_WORKERS)
     return Workers(count, {cell.id: place % count for place, cell in enumerate(held)}) if count > 1 else ONE
 
 
