@@ -16,6 +16,7 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.records import etcd_pool
+from draftcell.records.client import open_store
 from draftcell.records.etcd_connections import Connections
 from draftcell.records.store import StoreError
 from draftcell.settings import RecordSettings
@@ -202,3 +203,21 @@ async def test_dials_that_are_never_answered_do_not_keep_a_member_from_being_rea
             patch.setattr(Connections, "_connect", lost)
             await asyncio.gather(*map(store.look, range(8)), return_exceptions=True)
         assert await store.read(0) is None
+
+
+@in_loop
+async def test_a_fleets_calls_are_spread_over_the_members(monkeypatch):
+    monkeypatch.setattr("draftcell.records.etcd.ASK_ANOTHER_AFTER_S", 60)
+    asked = []
+
+    async def handle(request):
+        if request.path.endswith("txn"):
+            asked.append(request.url.port)
+        return web.json_response(EMPTY)
+
+    async with member(handle) as first, member(handle) as second:
+        settings = RecordSettings(etcd=(f"http://127.0.0.1:{first}", f"http://127.0.0.1:{second}"))
+        for number in range(4):
+            await (store := open_store(settings, number)).read(0)
+            await store.close()
+    assert asked == [first, second] * 2

@@ -128,12 +128,12 @@ class CellRecords:
             call.add_done_callback(self._calls.discard)
 
 
-def open_store(settings: RecordSettings) -> Store:
+def open_store(settings: RecordSettings, number: int = 0) -> Store:
     """Call inside the loop. Only the chosen store is imported."""
     if settings.etcd:
         from draftcell.records.etcd import EtcdStore
 
-        return EtcdStore(settings)
+        return EtcdStore(settings, number)
     from draftcell.records.sqlite import SqliteStore
 
     return SqliteStore(settings.sqlite)

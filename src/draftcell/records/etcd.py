@@ -28,7 +28,7 @@ from draftcell.records.store import (
     StoreError,
 )
 from draftcell.sessions.erasures import unpack
-from draftcell.settings import RecordSettings
+from draftcell.settings import RecordSettings, TlsSettings
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8
@@ -44,10 +44,11 @@ class EtcdStore(Store):
 
     name = "etcd"
 
-    def __init__(self, settings: RecordSettings) -> None:
+    def __init__(self, settings: RecordSettings, number: int = 0) -> None:
+        """A server's `number` chooses the member that it asks first, so that a fleet spreads over them."""
         self.place = f"the prefix {settings.prefix}"
         self._usual_s = 0.0  # for an answer, of late
-        self._preferred = 0
+        self._preferred = self._number = number
         self._prefix = settings.prefix
         self._settings = settings
         credentials = _credentials(settings)
@@ -73,7 +74,7 @@ class EtcdStore(Store):
             self._settings, self.certificate_ends_at = settings, ends_at
             if moving:
                 connections.keep_to(settings.etcd)
-                self._members, spare, self._preferred = spare, self._members, 0
+                self._members, spare, self._preferred = spare, self._members, self._number
                 self._connections, connections = connections, self._connections
                 await asyncio.sleep(ANSWER_WITHIN_S)  # calls that are under way end where they began
             else:
@@ -259,7 +260,8 @@ def _reading(reply: Transaction, at: int = 1) -> Reading:
 
 
 def _credentials(settings: RecordSettings) -> EtcdCredentials:
-    return EtcdCredentials(client_context(settings.tls, identify=True), _account(settings))
+    usual = TlsSettings() if any(url.startswith("https:") for url in settings.etcd) else None
+    return EtcdCredentials(client_context(settings.tls or usual, identify=True), _account(settings))
 
 
 def _account(settings: RecordSettings) -> dict[str, str] | None:

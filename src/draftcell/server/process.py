@@ -140,7 +140,7 @@ async def _take_holdings(
 ) -> Holdings:
     launch, fleet = site.launch, site.fleet
     verifier = NoVerifier() if site.server.disk_only else await trial.load_verifier(site.model, clock, launch.name)
-    store = open_store(fleet.records)
+    store = open_store(fleet.records, site.number)
     binding = Binding(store, fleet, launch.data, launch.name)
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
@@ -198,8 +198,7 @@ async def until_placed(node: Node) -> None:
 def batch_recorder(site: Site, verifier: Verifier) -> OnBatch | None:
     if site.launch.history is None:
         return None
-    number = site.fleet.servers.index(site.server)
-    return partial(_record_batch, History(site.launch.history), number, verifier, site.fleet)
+    return partial(_record_batch, History(site.launch.history), site.number, verifier, site.fleet)
 
 
 def _record_batch(

@@ -31,6 +31,7 @@ class Site:
     def __init__(self, launch: Launch, fleet: Fleet, security: Security) -> None:
         self.launch, self.fleet, self.security = launch, fleet, security
         (self.server,) = [server for server in fleet.servers if server.name == launch.name]
+        self.number = fleet.servers.index(self.server)
         self.model = fleet.model_of(launch.name)
         self.host = launch.listen or self.server.host
         self.provider = Provider(launch.name, security.credentials.riders, launch.data)

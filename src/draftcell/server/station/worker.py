@@ -102,7 +102,7 @@ class Worker:
         site.model = brief.model
         self._station = station = FromWorker(self.channel, brief, self._fronts)
         self._verifier = SharedVerifier(station, self._reader(brief.model), brief.facts, brief.terms, clock)
-        store = open_store(fleet.records)
+        store = open_store(fleet.records, site.number)
         binding = Binding(store, fleet, launch.data)
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
