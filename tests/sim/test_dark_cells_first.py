@@ -49,3 +49,22 @@ def test_a_home_prefills_its_running_replies_while_its_recovery_waits_for_other_
     sim.run_for(0.3)
     assert len({row["phone"] for row in events(sim, "ack", since_s) if row["tokens"]}) == 8
     sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_a_recovery_that_has_heard_many_servers_hardly_waits_for_a_dead_one():
+    sim = district_comes_back("s0", "s1", "s2")
+    sim.faults.kill(sim.machines["s6"])
+    sim.run_for(2.5)
+    sim.machines["s3"].start(sim.fleet)
+    sim.run_until(sim.serving, 0.4, "the dark cell")
+    sim.conclude(waits_from_s=sim.now_s)
+
+
+def test_a_recovery_that_waits_for_servers_to_start_seldom_reads_the_store():
+    sim = running(1, for_s=1)
+    for machine in sim.machines.values():
+        sim.faults.kill(machine)
+    sim.machines["s0"].start(sim.fleet)
+    before = sim.store.reads
+    sim.run_for(2)
+    assert sim.store.reads - before < 10

@@ -23,6 +23,7 @@ from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S,
 from draftcell.sessions.lines import behind_s
 
 EPOCH_LEAP = 1000  # past any epoch that servers which are left out may have reached
+MANY = 5  # servers
 WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
 
 
@@ -111,9 +112,13 @@ class Poll:
 
     @property
     def short(self) -> bool:
-        """Of the answers that a recovery or a founding needs. The last server is given a moment, to save a doubt."""
+        """Of the answers that a recovery or a founding needs. The last server is given a moment, to save a doubt.
+
+        The slowest of many has already used much of the riders' time, so then only the home is worth a wait.
+        """
         home_silent = self.candidates[0] in self.awaited
-        patience_s = ANSWER_S if self.record is not None else GIVE_UP_S * (1 + home_silent)
+        patience_s = ANSWER_S if home_silent or len(self.answers) < MANY else HEARTBEAT_S
+        patience_s = patience_s if self.record is not None else GIVE_UP_S * (1 + home_silent)
         off_site = len(self.silent(list(self.site))) == 2
         return off_site or len(self.awaited) > (len(self.answers) > 1 and self.ignored_s >= patience_s)
 

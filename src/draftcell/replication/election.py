@@ -30,6 +30,8 @@ class Election:
         self._testify = testify
         self._won = won
         self._began_at = self._poll_at = context.clock.time()
+        self._ask_at = inf  # the other servers, with no new read
+        self._named: list[str] = []  # by the records of the last read
         self._short_at = self._began_at  # when a recovery last lacked a server's answer, or the operator's word
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._unanswered_at: dict[str, float] = {}  # when each server was first asked since its last answer
@@ -54,6 +56,8 @@ class Election:
         if now >= self._poll_at:
             self._busy = True
             self._context.stored.read(self._read, self._failed)
+        elif self.spare_since is None and now >= self._ask_at:
+            self._ask(now)
         elif self.spare_since is None:
             self._decide(now)
 
@@ -117,12 +121,15 @@ class Election:
             return
         if self.spare_since is not None:
             self.spare_since, self._began_at = None, now
-        waited_s = now - self._began_at
-        self._poll_at = now + (HEARTBEAT_S / 2 if waited_s < GIVE_UP_S else LATE_S)
-        names = [*names, *(name for each in (newest, record) if each for name in each.holders)]
-        poll = self._poll(now)
-        if waited_s > LATE_S or not poll.listed:
-            names += poll.holders
+        self._named = [*names, *(name for each in (newest, record) if each for name in each.holders)]
+        quick = now - self._began_at < GIVE_UP_S and not _gathering(self._poll(now))
+        self._poll_at = now + (HEARTBEAT_S / 2 if quick else LATE_S)
+        self._ask(now)
+
+    def _ask(self, now: float) -> None:
+        context, poll, waited_s = self._context, self._poll(now), now - self._began_at
+        self._ask_at = now + HEARTBEAT_S / 2 if _gathering(poll) and waited_s < PROMISED_RESUME_S else inf
+        names = self._named + poll.holders * (waited_s > LATE_S or not poll.listed)
         self._enquiry.ask(poll.outsiders, now)
         self._unanswered_at = dict.fromkeys(poll.outsiders, now) | self._unanswered_at
         for name in dict.fromkeys(names):
@@ -205,7 +212,7 @@ class Election:
     def _failed(self, reason: str) -> None:
         now = self._context.clock.time()
         self._busy = self._current = False
-        self._poll_at = now + LATE_S
+        self._poll_at, self._ask_at = now + LATE_S, inf
         self._wait_for(f"{NO_STORE} ({reason})", now)
 
     def _wait_for(self, reason: str, now: float) -> None:
@@ -219,3 +226,8 @@ class Election:
                 if now >= log_at:
                     self._log_at[key] = inf
                     self._context.log(f"waiting: {reason}")
+
+
+def _gathering(poll: Poll) -> bool:
+    """A recovery is waiting for servers to start. The store has no news of that, and a whole district is reading it."""
+    return poll.record is not None and poll.short and not poll.listed
