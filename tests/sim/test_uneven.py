@@ -3,20 +3,24 @@
 from statistics import mean
 
 import pytest
+from msgspec import convert
 from msgspec.structs import replace
 from sim import test_prefill as cached
-from simulated import events, fleet, running, tokens_s
+from simulated import RIDERS, events, fleet, running, tokens_s
 
 from draftcell.client.phone import NoDrafter
 from draftcell.client.session import Listener
+from draftcell.engine.lending import guard
 from draftcell.engine.seating.capacity import Capacity
-from draftcell.lab.scenario.spec import draw_phones
+from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
+from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.visitors import App
+from draftcell.pool.risks import helpers_lost
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Request
-from draftcell.settings import cell_urls
+from draftcell.settings import ControlSettings, cell_urls
 
 VERIFIER = {"max_batch": 4, "fixed_ms": 30, "per_token_ms": 1, "prefill_token_ms": 0.2, "cache_tokens": 50_000}
 
@@ -79,3 +83,27 @@ def test_an_app_that_restarts_gets_the_rest_of_its_reply_from_a_process_with_no_
 def test_a_process_that_is_far_too_slow_keeps_the_2_s():
     riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
     running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=45e-6), for_s=10).conclude()
+
+
+def test_a_slow_station_seats_more_than_its_own_verifier_could_while_the_pool_is_roomy():
+    slow = [{"server": 0, "verifier": {"fixed_ms": 400}}]  # which has turns for six
+    sim = fleet(VERIFIER | {"fixed_ms": 60}, {"count": 16, "reply_tokens": 1000}, lend=True, stations=slow)
+    sim.run_for(5)
+    assert cached.service(sim).scheduler.running == 16
+    sim.faults.inject("pause", sim.machines["s1"])
+    sim.conclude()
+
+
+def test_a_rush_is_admitted_on_a_strong_helper_only_as_fast_as_the_others_could_take_it_over(monkeypatch):
+    verifier = {"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 1, "cache_tokens": 100_000}
+    strong = [{"server": 1, "verifier": {"fixed_ms": 25, "prefill_token_ms": 0.05}}]
+    rush = {"count": 30, "join_s": [2, 2.1], "prompt_bytes": 300, "reply_tokens": 1000}
+    keys = {"seed": 1, "duration_s": 60, "lend": True, "uplink": {"capacity_mbit_s": 40}, "phones": [RIDERS | rush]}
+    sim = Trial(convert(keys | {"verifier": verifier, "stations": strong}, Scenario), ControlSettings(), Hardware(), 1)
+    pools, plan = [], guard.make_plan
+    monkeypatch.setattr(guard, "make_plan", lambda pool: pools.append(pool) or plan(pool))
+    sim.run_for(5)
+    assert 0.5 < max(risk.prefill_s / risk.most_s for pool in pools for risk in helpers_lost(pool).values()) < 1.3
+    assert cached.service(sim).scheduler.placement.away > 8
+    sim.faults.inject("pause", sim.machines["s1"])
+    sim.conclude()

@@ -149,7 +149,7 @@ class Service:
         composer = Composer(
             table, resources.verifier.text, lambda: resources.listener.named, resources.generation, primary.doubt.whole
         )
-        loads = self._seats_elsewhere, lambda: resources.lender.hosted
+        loads = self._seats_elsewhere, lambda: resources.lender.hosted, self.guard.borrowed
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self.engines = engines.Engines(placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)

@@ -29,6 +29,7 @@ class Plan:
     outgrown: bool  # replies are outrunning their copies, so they have only due turns
     failover: Risk
     move: Risk  # with no heirs unless one is wanted
+    lost: dict[int, Risk]  # of helpers, by row
 
 
 def make_plan(before: Snapshot) -> Plan:
@@ -61,7 +62,7 @@ def make_plan(before: Snapshot) -> Plan:
     outgrown, limits = bool(draining or (pool.survivable and outrun)), _limits(pool, failover)
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
     moves += [each for each in level(pool, free) if each.column not in placed]
-    return Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move)
+    return Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost)
 
 
 def _moved(pool: Snapshot, moves: list[Move]) -> Snapshot:

@@ -59,7 +59,7 @@ class Risk:
     @property
     def lag_s(self) -> float:
         """The part that no copying can lower."""
-        replies = np.count_nonzero(self.pool.admitted & (self.pool.host == HOME)) + len(self.newcomers)
+        replies = np.count_nonzero(self.texts & self.pool.admitted & (self.pool.host == HOME)) + len(self.newcomers)
         return float(LAG_TOKENS * replies / max(self.rates.sum(), 1)) if self.inherited else 0.0
 
     @cached_property
@@ -112,10 +112,11 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
     """By row, but for those that are leaving, whose texts are on their way. A site's loss of all is under HOME."""
     risks, holder = {}, np.where(pool.leaving[pool.host], HOME, pool.host)
     held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(pool.rows))
-    little = pool.speeds[HOME].chunk_s * pool.rates[pool.staying].max(initial=0)  # as on most helpers of a wide pool
+    little = pool.speeds[HOME].chunk_s * min(sorted(pool.rates * pool.staying)[-2:])  # as on most of a wide pool
     for row in np.flatnonzero(held * pool.caches > little).tolist():
         _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row])
-        risks[row] = Risk(pool, holder == row, pool.staying & (pool.rows != row), most_s, MARGIN * most_s)
+        heirs = pool.staying & (pool.rows != row)
+        risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
         risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN * most_s)

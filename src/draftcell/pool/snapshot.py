@@ -89,6 +89,11 @@ class Snapshot:
         return overload_s
 
     @cached_property
+    def load(self) -> float:
+        """The part of the pool's turns that would be taken, with one more session on each verifier."""
+        return float((self.sessions + 1) @ self.staying / max(np.floor(ROUND_S * self.turns_s) @ self.staying, 1))
+
+    @cached_property
     def may_host(self) -> Flags:
         """By choice: some other verifier could make up for its loss in time. With no caches, offered slots do more."""
         speeds, staying = self.speeds, np.flatnonzero(self.staying & self.caches).tolist()

@@ -62,9 +62,12 @@ class Guard:
         return not moving or self._ready(now)
 
     def full(self) -> bool:
-        """The pool as a whole has no turns to spare."""
+        return bool(self._latest and self._latest[0].pool.load > 1)
+
+    def borrowed(self) -> int:
+        """The seats that the cell may have beyond its own verifier's turns. A site must be able to manage alone."""
         pool = self._latest[0].pool if self._latest else None
-        return bool(pool and (np.floor(ROUND_S * pool.turns_s) - pool.sessions - 1)[pool.staying].sum() < 0)
+        return self._placement.away if pool and pool.load < 1 / 2 and not pool.cell.on_site else 0
 
     def shut(self, now: float, more: int = 0) -> bool:
         """New sessions wait for the forecast to fit for as long as a seat is kept. After that the cell thins out."""
@@ -125,6 +128,11 @@ class Guard:
         if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s and not replaces:
             self._refused = cold
             return False
+        host = [row for row, helper in enumerate(survey.helpers, start=1) if helper.number == placement.host[seat]]
+        risks = ((row, plan.lost[row]) for row in plan.lost.keys() & {*host, HOME} if host)
+        lost = {row: risk.admitting(survey.cold(seat, text, risk.heirs)) for row, risk in risks}
+        if not all(risk.fits for risk in lost.values()):
+            return False
         # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
         if at_home and (self._ready(now) or now < self._ready_at + MOVE_S or now > self._nearest[1] + COPY_S):
             if not (move := plan.move.admitting(survey.cold(seat, text, plan.move.heirs))).fits:
@@ -132,6 +140,7 @@ class Guard:
             plan.move, self.move_s = move, move.prefill_s
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
         budget.started = self._started = budget.started + at_home
+        plan.lost |= lost
         self._thinning.admitted()
         return True
 

@@ -77,16 +77,18 @@ class Capacity:
         runner: BatchRunner,
         elsewhere: Callable[[], int],
         hosted: Callable[[], int],
+        borrowed: Callable[[], int],
         fleet: Callable[[], tuple[float, int, bool]],
     ) -> None:
         """`elsewhere` counts the sessions of this server's other cells, and `hosted` those that it checks for other
-        servers. `fleet` gives `surviving`, the count of cells, and whether they lend."""
+        servers. The pool has turns for `borrowed` more. `fleet` gives `surviving`, the count of cells, and `lend`."""
         self.cpu = cost.cpu
         self._controller = controller
         self._cost = cost
         self._runner = runner
         self._elsewhere = elsewhere
         self._hosted = hosted
+        self._borrowed = borrowed
         self._fleet = fleet
 
     def by_cpu(self) -> int:
@@ -98,7 +100,7 @@ class Capacity:
         calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
         # Without lending, the reserve is kept for riders who resume, and those who left have no other helper.
         shared = after_loss if lend else calm - self._hosted()
-        seats = min(calm, int(after_loss * part), shared - elsewhere)
+        seats = min(min(calm, int(after_loss * part)) + self._borrowed() * lend, shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats, self.by_cpu())
         return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
 
