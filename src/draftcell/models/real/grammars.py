@@ -9,6 +9,7 @@ import time
 import weakref
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
+from tempfile import TemporaryFile
 from threading import Lock
 
 import numpy as np
@@ -96,7 +97,7 @@ class Grammars:
         pieces = (b"" if token in self._end_tokens else self._text.piece(token) for token in range(self.vocabulary))
         tokens = [piece or b"\xff<%d>" % token for token, piece in enumerate(pieces)]
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with theirs, os.fdopen(os.memfd_create("vocabulary"), "w+b") as vocabulary:
+        with theirs, TemporaryFile() as vocabulary:
             vocabulary.write(msgpack.encode((tokens, self._end_tokens)))
             vocabulary.seek(0)
             forker = subprocess.Popen(
