@@ -21,11 +21,12 @@ test: .venv/dev
 	@$(MAKE) --no-print-directory --keep-going -j2 test-virtual test-real
 
 # Nothing in virtual time minds being slow, so these take the CPU that the others leave idle.
+# On two cores that can be none for a quarter of an hour.
 # A heap in huge pages makes a large fleet about 8% quicker.
 test-virtual: export PYTHONMALLOC = malloc
 test-virtual: export GLIBC_TUNABLES = glibc.malloc.hugetlb=1
 test-virtual:
-	nice -n 19 $(BIN)/pytest -q -n $(CORES) --maxprocesses 12 --dist worksteal --timeout 900 -m "not cluster and not models" $(VIRTUAL)
+	nice -n 19 $(BIN)/pytest -q -n $(CORES) --maxprocesses 12 --dist worksteal --timeout 3600 -m "not cluster and not models" $(VIRTUAL)
 
 test-real:
 	@$(MAKE) --no-print-directory --keep-going -j1 test-cluster test-unit test-models

@@ -14,8 +14,10 @@ os.environ.setdefault("GOMP_SPINCOUNT", SPIN_COUNT)
 gc.set_threshold(*GC_THRESHOLDS)
 
 # How long an example takes depends on what else the machine is doing.
-settings.register_profile("untimed", settings.default, deadline=None, suppress_health_check=[HealthCheck.too_slow])
-settings.load_profile("untimed")
+# Every run tries the same ones, unless it is given --hypothesis-profile=random.
+settings.register_profile("random", settings.default, deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("repeatable", settings.get_profile("random"), derandomize=True, database=None)
+settings.load_profile("repeatable")
 
 
 def pytest_collection_finish():

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from draftcell.client import Client, Request
 from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.cluster.local_cell import PORTS
 from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
@@ -27,6 +28,7 @@ from draftcell.server.front import MODULE
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 OPEN = "listening for phones"  # the last line of a start
+BANNED_PORT = 10_080  # the highest that browsers refuse
 
 
 def until(probe, within_s=30):
@@ -35,6 +37,13 @@ def until(probe, within_s=30):
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
     return found
+
+
+def free_ports():
+    """The first of a row that no other test has claimed. `up` claims them itself."""
+    with closing(Ports()) as ports:
+        firsts = (port + 1 for port in ports if port > BANNED_PORT)
+        return next(first for first in firsts if all(ports.claim(first + n) for n in range(PORTS)))
 
 
 class RealFleet:

@@ -26,7 +26,7 @@ was thrown away. etcd's client and the commands used such a pool too. Addresses 
 
 ## The test
 
-`tests/core/test_lookups.py`, with a stand-in resolver, `tests/storage/test_reaching_etcd.py` and `tests/sim/test_wrong_address.py`.
+`tests/net/test_lookups.py`, with a stand-in resolver, `tests/storage/test_reaching_etcd.py` and `tests/sim/test_wrong_address.py`.
 
 ## What it cost
 

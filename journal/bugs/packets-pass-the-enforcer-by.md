@@ -25,7 +25,7 @@ Looking names up again and again was considered and not built. It cannot help wh
 ## The tests
 
 In `tests/uplink/test_enforcer.py`: `test_no_header_takes_a_packet_past_the_classes`, `test_a_server_is_shaped_at_an_address_that_the_gateway_does_not_know_it_by` and
-`test_its_own_device_is_mended_though_no_share_changes`. In `tests/core/test_lookups.py`: `test_an_enforcer_starts_and_reloads_with_names_that_fail_or_hang`.
+`test_its_own_device_is_mended_though_no_share_changes`. In `tests/net/test_lookups.py`: `test_an_enforcer_starts_and_reloads_with_names_that_fail_or_hang`.
 
 ## What it cost
 

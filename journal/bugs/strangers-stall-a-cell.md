@@ -26,7 +26,7 @@ A test that is expected to fail shows the second case.
 
 ## The test
 
-`tests/core/test_strangers.py` counts the hellos that are answered in each turn, under both of aiofastnet's TLS engines, and checks who gives way.
+`tests/net/test_strangers.py` counts the hellos that are answered in each turn, under both of aiofastnet's TLS engines, and checks who gives way.
 On real servers, the first case now leaves the longest wait at 0.34 s, as it was before the bursts, and the weak phone opens six links of six.
 
 ## What it cost

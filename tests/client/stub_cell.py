@@ -41,7 +41,7 @@ class StubCell:
                 peer.status()
 
     async def hears(self, kind, times=1):
-        async with asyncio.timeout(5):
+        async with asyncio.timeout(30):
             while sum(isinstance(message, kind) for message in self.heard) < times:
                 await asyncio.sleep(0.005)
 

@@ -102,7 +102,7 @@ async def test_the_models_tokenizer_is_announced_without_a_drafter_and_checked_w
 
 @in_loop
 async def test_drafts_are_shown_although_the_cell_orders_fewer():
-    async with StubCell(REPLY) as cell, asyncio.timeout(5):
+    async with StubCell(REPLY) as cell, asyncio.timeout(30):
         cell.stall_at = 2
         async with Client(cell.urls, "ada", drafter=HashDrafter(RealClock(), 1, 0, 200, 1.0)) as client:
             final, draft = [], []

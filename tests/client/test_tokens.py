@@ -63,7 +63,7 @@ async def test_an_issuers_clock_may_be_a_little_ahead(fleet):
 
 @in_loop
 async def test_an_open_link_starts_no_reply_once_its_token_has_expired(fleet):
-    expires = int(time.time()) + 4
+    expires = int(time.time()) + 8
     tokens = [signed(fleet, exp=expires, sub="bob")]
     async with client(fleet, signed(fleet, exp=expires)) as fixed, client(fleet, lambda: tokens[-1]) as renewed:
         await asyncio.gather(*(whole(phone, Request("Next train?", 3, 3)) for phone in (fixed, renewed)))

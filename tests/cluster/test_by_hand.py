@@ -76,7 +76,7 @@ def test_the_staged_commands_make_a_run_that_can_be_checked(tmp_path, first_port
 
             launch("serve", "shaper")
             draftcell(*readback)  # which waits until every cell is served
-            monkeypatch.setenv("START", str(start := time.time() + 2))
+            monkeypatch.setenv("START", str(start := time.time() + 6))  # for the phones' processes to start
             for phones in launch("phones"):
                 await phones.ended()
             draftcell(*readback)

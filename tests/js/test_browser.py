@@ -5,10 +5,8 @@ import contextlib
 import hashlib
 import json
 import os
-import random
 import re
 import signal
-import socket
 import struct
 import subprocess
 import sys
@@ -16,6 +14,7 @@ import sys
 import msgspec
 import pytest
 from msgspec.structs import replace
+from real_fleet import free_ports
 from tools import need
 
 from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
@@ -23,7 +22,7 @@ from draftcell.lab.cluster.local_cell import prepare_fleet
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.settings import save_fleet
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(120)]
+pytestmark = pytest.mark.cluster
 
 HELLO, ASK, RESUME, DRAFT, STATUS, ACK = 0, 1, 2, 3, 16, 18
 PROMPT = "Zug 🚂 to <b>Harrow</b>?"
@@ -38,15 +37,6 @@ def target(seed, length):
     return tokens
 
 
-def ten_free_ports():
-    while True:
-        first = random.randrange(11_000, 30_000)  # Below the ports that Linux hands out, and above Chromium's ban list.
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(first, first + 10):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
-
-
 @contextlib.contextmanager
 def running(*command, cwd):
     with subprocess.Popen([str(word) for word in command], cwd=cwd, stdout=subprocess.PIPE, text=True) as process:
@@ -59,7 +49,7 @@ def running(*command, cwd):
 @pytest.fixture
 def cell(tmp_path):
     """Each server's address and process id, the primary's first."""
-    options = "--port", ten_free_ports()
+    options = "--port", free_ports()
     with running(sys.executable, "-um", "draftcell", "up", *options, cwd=tmp_path) as up:
         rows = (re.search(r"(primary|standby) +(ws://\S+) +pid (\d+)", line) for line in up.stdout)
         found = sorted(row.groups() for _, row in zip(range(3), filter(None, rows), strict=False))
@@ -73,7 +63,7 @@ def slow_cell(tmp_path):
 
     In a default turn it drafts under two, so there the machine's load decides how many drafts are in time.
     """
-    fleet = prepare_fleet(tmp_path, None, None, ten_free_ports())
+    fleet = prepare_fleet(tmp_path, None, None, free_ports())
     save_fleet(tmp_path / FLEET_FILE, replace(fleet, model=replace(fleet.model, fixed_ms=150)))
 
     async def start(children, ports):

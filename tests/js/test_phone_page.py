@@ -12,7 +12,7 @@ from tools import need
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.settings import ModelSettings
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(180)]
+pytestmark = pytest.mark.cluster
 expect.set_options(timeout=60_000)
 
 

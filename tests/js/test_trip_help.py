@@ -21,7 +21,7 @@ from draftcell.models.text import ToolCall, reply_text
 from draftcell.models.tools import call_text
 from draftcell.settings import CellSettings, ControlSettings, ModelSettings
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(600)]
+pytestmark = pytest.mark.cluster
 expect.set_options(timeout=90_000)
 
 SIGNER = Signer("2027")

@@ -13,8 +13,9 @@ from typing import Literal
 import openai
 import pytest
 from model_tools import SMOL
-from models.test_real_cell import free_ports, printed
+from models.test_real_cell import printed
 from pydantic import BaseModel
+from real_fleet import free_ports
 
 from draftcell.lab.cluster.processes import running
 
@@ -80,7 +81,7 @@ def test_tools_and_json_work_on_a_real_cell_and_through_a_failover(runner, tmp_p
     async def run():
         port, prefix = free_ports(), f"trip-help={EXAMPLE / 'system.txt'}"
         command = "up", "--model", SMOL, "--data", tmp_path, "--port", port, "--prefix", prefix
-        async with running(*command) as up, asyncio.timeout(280):
+        async with running(*command) as up, asyncio.timeout(800):
             primary_pid = int(await printed(up, r"s0 .* pid (\d+)"))  # the home, which soon leads if it is late
             async with running("gateway", "--fleet", tmp_path / "fleet.toml", "--port", 0) as gateway:
                 await through_the_sdk(await printed(gateway, r"(http://\S+/v1)"))

@@ -5,17 +5,15 @@ import os
 import re
 import signal
 import subprocess
-from contextlib import closing
-from itertools import count
 
 import openai
 import pytest
 from model_tools import generate
 from msgspec.structs import replace
+from real_fleet import free_ports
 
 from draftcell.admin.client import AdminClient
-from draftcell.lab.cluster.local_cell import PORTS
-from draftcell.lab.cluster.processes import DRAFTCELL, Ports, running
+from draftcell.lab.cluster.processes import DRAFTCELL, running
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.phone import Request
@@ -37,11 +35,6 @@ async def printed(process, pattern):
 async def engines_of(admin, servers):
     statuses = await admin.statuses(servers)
     return {name: status.engine for name, status in statuses.items() if isinstance(status, ServerStatus)}
-
-
-def free_ports():
-    with closing(Ports()) as ports:
-        return next(first for first in count(next(ports) + 1) if all(ports.claim(first + n) for n in range(PORTS)))
 
 
 def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner, tiny, tmp_path):
@@ -99,7 +92,7 @@ def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner,
 
     async def run():
         command = "up", "--model", tiny.name, "--data", fleet_file.parent, "--port", free_ports()
-        async with running(*command) as up, asyncio.timeout(200):
+        async with running(*command) as up, asyncio.timeout(800):
             await check(up)
 
     runner.run(run())

@@ -20,7 +20,7 @@ from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.protocol.phone import VERSION, Ask, Hello, Request
 from draftcell.settings import CellSettings, ModelSettings, save_fleet
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(240)]
+pytestmark = pytest.mark.cluster
 SCRAPE_S = 15
 ALERTS = set(re.findall(r"alert: Draftcell(\w+)", RULES))
 RESTARTS = {"Flapping", "CrashLoop"}

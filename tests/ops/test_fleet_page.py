@@ -7,7 +7,7 @@ from real_fleet import real_fleet, riders
 
 from draftcell.settings import CellSettings
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(180)]
+pytestmark = pytest.mark.cluster
 
 
 def test_the_page_leads_from_the_fleet_to_a_phone_and_outlasts_its_server(tmp_path, page):  # noqa: F811

@@ -11,7 +11,7 @@ from tools import need
 
 from draftcell.settings import ModelSettings
 
-pytestmark = [pytest.mark.cluster, pytest.mark.timeout(180)]
+pytestmark = pytest.mark.cluster
 LONG_NAME = "rider-0f8fad5b-d9cb-469f-a165-70867728950e"
 expect.set_options(timeout=30_000)
 
