@@ -64,7 +64,6 @@ def test_nothing_is_reported_saved_while_it_stands_still(tmp_path):
     assert run(tmp_path, steps) == (ENTRIES, ENTRIES)
 
 
-@pytest.mark.skipif(not psutil.LINUX, reason="only Linux limits another process")
 def test_a_write_that_it_fails_at_is_made_again_in_its_place(tmp_path):
     async def steps(writer, append, until_saved, saved):
         limits = writer.rlimit(resource.RLIMIT_FSIZE)
@@ -125,8 +124,6 @@ asyncio.run(main())
 
 @pytest.mark.parametrize("paused", [False, True])
 def test_it_ends_with_a_killed_server_and_frees_the_folder(tmp_path, paused):
-    if paused and not psutil.LINUX:
-        pytest.skip("only Linux ends a paused child with its parent")
     with subprocess.Popen([sys.executable, "-c", SERVER, tmp_path], stdout=subprocess.PIPE) as server:
         server.stdout.readline()
         if paused:

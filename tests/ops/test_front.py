@@ -2,7 +2,6 @@
 
 import socket
 
-import psutil
 import pytest
 from real_fleet import front_of, real_fleet, riders, until
 
@@ -51,8 +50,6 @@ def test_a_killed_server_leaves_no_front_on_its_port(tmp_path, paused):
             return False
         return True
 
-    if paused and not psutil.LINUX:
-        pytest.skip("only Linux ends a paused child with its parent")
     with real_fleet(tmp_path) as fleet:
         until(lambda: "listening for phones" in fleet.log("a"))
         assert not port_is_free()

@@ -9,7 +9,7 @@ from pathlib import Path
 from zlib import crc32
 
 from draftcell.disk.files import look, reopen, sync
-from draftcell.disk.writer_process import sync_data, version, write_all
+from draftcell.disk.writer_process import version, write_all
 
 STEP_BYTES = 1 << 20
 BLOCK_BYTES = 4096
@@ -74,14 +74,14 @@ class OpenFile:
         finally:
             if untouched:  # our own change must not hide another's
                 self.accept_changes()
-        sync_data(self.descriptor)
+        os.fdatasync(self.descriptor)
 
     def put_back(self) -> None:
         """Give its name to a copy, and go on with that."""
         copy = OpenFile(self.path.with_name(f"{self.path.name}.new"), os.O_CREAT | os.O_TRUNC)
         for place in range(0, self.size, STEP_BYTES):
             write_all(copy.descriptor, place, self.read(place, STEP_BYTES))
-        sync_data(copy.descriptor)
+        os.fdatasync(copy.descriptor)
         seen = version(os.fstat(copy.descriptor))
         if version(os.fstat(self.descriptor)) != self.seen:
             raise OSError("its files keep being disturbed")

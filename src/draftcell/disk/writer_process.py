@@ -5,12 +5,10 @@ would use.
 """
 
 import ctypes
-import fcntl
 import marshal
 import os
 import signal
 import socket
-import sys
 import threading
 from contextlib import suppress
 
@@ -21,13 +19,6 @@ Version = tuple[int, int, int, int]  # of a file: its device, inode, time of cha
 
 def version(found: os.stat_result) -> Version:
     return found.st_dev, found.st_ino, found.st_mtime_ns, found.st_size
-
-
-def sync_data(file: int) -> None:
-    if sys.platform == "darwin":
-        fcntl.fcntl(file, fcntl.F_FULLFSYNC)
-    else:
-        os.fdatasync(file)
 
 
 def write_all(file: int, place: int, data: bytes) -> None:
@@ -54,7 +45,7 @@ def append(path: str, seen: Version, place: int, data: bytes, others: list[tuple
             return None
         write_all(file, place, data)
         seen = version(os.fstat(file))
-        sync_data(file)
+        os.fdatasync(file)
     finally:
         os.close(file)
     return seen if all(version(os.stat(name)) == it for name, it in [(path, seen), *others]) else None  # noqa: PTH116
@@ -75,8 +66,8 @@ def serve(link: socket.socket) -> None:
 def main() -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server
         signal.signal(number, signal.SIG_IGN)
-    if sys.platform == "linux":  # a paused writer would not see its server end, and would hold the folder
-        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    # A paused writer would not see its server end, and would hold the folder.
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     with socket.socket(fileno=0) as server, suppress(OSError):
         server.sendall(b"!")
         while links := socket.recv_fds(server, 1, 1)[1]:

@@ -32,9 +32,8 @@ class Gate(socket.socket):
         self._serials = count()
         self._this_turn = 0
         self._crowd = 0  # the strangers when the kernel's queue was last empty, and all who have come since
-        if hasattr(socket, "TCP_DEFER_ACCEPT"):
-            # A connection that sends nothing then takes no stranger's place.
-            self.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HELLO_WITHIN_S) // 3)
+        # A connection that sends nothing then takes no stranger's place.
+        self.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HELLO_WITHIN_S) // 3)
 
     async def open(self, listener: asyncio.Server) -> asyncio.Server:
         """Start aiofastnet's listener on this socket. It shows no transport until the handshake is over."""

@@ -42,7 +42,7 @@ class SqliteStore(Store):
     def site(self) -> str:
         """Containers that share the file see it under other paths and host names, but agree on these."""
         file = self._worker.file.resolve()
-        boot, folder = BOOT_ID.read_text()[:8] if BOOT_ID.exists() else "", file.parent.stat()
+        boot, folder = BOOT_ID.read_text()[:8], file.parent.stat()
         return f"in {file.name} of folder {folder.st_dev}:{folder.st_ino} on machine {boot}"
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:

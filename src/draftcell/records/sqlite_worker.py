@@ -63,7 +63,7 @@ def transact(path: str, eras: Eras, question: Question) -> dict[str, object]:
     _, guards, cell, old, new, era, parts, erasures = question
     with closing(sqlite3.connect(path, isolation_level=None, timeout=0)) as db:
         # EXTRA also syncs the folder after the journal is deleted, which is the moment of commit.
-        writing = "PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; BEGIN EXCLUSIVE"
+        writing = "PRAGMA synchronous = EXTRA; BEGIN EXCLUSIVE"
         db.executescript("BEGIN" if new is None else writing)
         if any(current(db, key) != value for key, value in guards):
             return {"other": True}

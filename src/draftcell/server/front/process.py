@@ -185,8 +185,8 @@ def main(run: Callable[..., Coroutine[None, None, None]], files: list[str]) -> N
     """For any child of a server. `run` is given the sockets with those numbers."""
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # these are for the server, which may need to drain
         signal.signal(number, signal.SIG_IGN)
-    if sys.platform == "linux":  # a paused front would not see its server end, and would hold the port
-        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    # A paused front would not see its server end, and would hold the port.
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     prepare()
     gc.freeze()
     sockets = [socket.socket(fileno=int(file)) for file in files]

@@ -18,10 +18,8 @@ _set_affinity = types.ExternalFunction("sched_setaffinity", types.int32(types.in
 
 def pin_threads() -> None:
     """Call on the thread that runs the passes. With many spare cores, other models may want some, so none is taken."""
-    cores, threads = (
-        sorted(os.sched_getaffinity(0)) if hasattr(os, "sched_setaffinity") else [],
-        numba.get_num_threads(),
-    )
+    cores = sorted(os.sched_getaffinity(0)) if hasattr(os, "sched_setaffinity") else []  # a drafter may be off Linux
+    threads = numba.get_num_threads()
     if 1 < threads <= len(cores) < 2 * threads:
         chosen = np.arange(cores[-1] // 64 * 64 + 64) == np.array(cores[-threads:])[:, None]
         _pin(np.packbits(chosen, axis=1, bitorder="little"))
