@@ -258,19 +258,26 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
     corpus: FileName | None = None  # sample replies; without them the server makes no guesses
 
     def __post_init__(self) -> None:
-        names = [server.name for server in self.servers]
-        if len(set(names)) < len(names):
-            raise ValueError("servers: each needs a name of its own")
-        for index, server in enumerate(self.servers):
-            server.verifier.check(f"servers[{index}].verifier", self.model.prefill_token_ms)
+        self._check_servers()
         if self.other_secret_files and self.secret_file is None:
             raise ValueError("other_secret_files: needs secret_file")
         if self.riders and self.secret_file is None:
             raise ValueError("riders: needs secret_file, since a fleet without one checks no tokens")
-        if len(set(urls := [server.url for server in self.servers if server.url])) < len(urls):
-            raise ValueError("servers: each url must lead to one server, so no two may be the same")
         if self.control.as_published and self.model.name != ModelSettings().name:
             raise ValueError("control.as_published: it drops the deadlines, so it is only for the bench's stand-in")
+        self._check_cells()
+        self._check_prefixes()
+
+    def _check_servers(self) -> None:
+        if len({server.name for server in self.servers}) < len(self.servers):
+            raise ValueError("servers: each needs a name of its own")
+        for index, server in enumerate(self.servers):
+            server.verifier.check(f"servers[{index}].verifier", self.model.prefill_token_ms)
+        if len(set(urls := [server.url for server in self.servers if server.url])) < len(urls):
+            raise ValueError("servers: each url must lead to one server, so no two may be the same")
+
+    def _check_cells(self) -> None:
+        names = {server.name for server in self.servers}
         if len({cell.id for cell in self.cells}) < len(self.cells):
             raise ValueError("cells: each needs an id of its own")
         ring, homes = self.ring, {cell.site_disk: cell.home for cell in self.cells}
@@ -283,6 +290,8 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
                 raise ValueError(f"cells: {cell.site_disk} can be the site_disk of only one home's cells")
             if len(ring) < 2 <= len(names) and not cell.site_disk:
                 raise ValueError(f"cells: cell {cell.id} needs a second server, or a site_disk")
+
+    def _check_prefixes(self) -> None:
         # A browser drops a leading byte-order mark, and would then name the prefix for a text that lacks it.
         self.prefixes.update({name: text.lstrip("\ufeff") for name, text in self.prefixes.items()})
         for name, text in self.prefixes.items():

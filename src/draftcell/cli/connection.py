@@ -87,9 +87,9 @@ class Phones:
         self.model: str = options.model or self._target.name
         real = fleet is not None and self.model == fleet.model.name != STAND_IN
         self.context_tokens = self._target.context_tokens if real else None
-        servers = (
-            {cell.id: cell_urls(fleet, cell.id) for cell in fleet.cells} if fleet else {options.cell: LOCAL_SERVERS}
-        )
+        servers = {options.cell: LOCAL_SERVERS}
+        if fleet is not None:
+            servers = {cell.id: cell_urls(fleet, cell.id) for cell in fleet.cells}
         servers |= dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
         if options.cell not in servers:
             raise UserError(f"{self._fleet_file}: cells: there is no cell {options.cell}")

@@ -122,13 +122,10 @@ def _print_riders(scenario: Scenario, kinds: list[Kind], target: Target, most: i
     with get_context("spawn").Pool(processes, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
         answers = pool.imap(partial(most_riders, scenario, target=target, most=most), kinds)
         for kind, served in zip(kinds, answers, strict=True):
-            count = f"{served.riders / scenario.duration_s:8.2f}" if passing else f"{served.riders:8}"
-            rates = (
-                f"{served.goodput_tokens_s:10.0f}{served.median_tokens_s:8.1f}{served.slowest_5_percent_tokens_s:12.1f}"
-            )
-            note = (
-                "  (too few)" * (served.riders < most)
-                if passing
-                else "  (the most that it admits)" * (served.riders == most)
-            )
-            print(f"{kind.name:26}{count}{rates}{served.first_token_s:11.2f} s{note}", flush=True)
+            if passing:
+                count, note = f"{served.riders / scenario.duration_s:8.2f}", "  (too few)" * (served.riders < most)
+            else:
+                count, note = f"{served.riders:8}", "  (the most that it admits)" * (served.riders == most)
+            rates = f"{served.median_tokens_s:8.1f}{served.slowest_5_percent_tokens_s:12.1f}"
+            figures = f"{count}{served.goodput_tokens_s:10.0f}{rates}{served.first_token_s:11.2f} s"
+            print(f"{kind.name:26}{figures}{note}", flush=True)

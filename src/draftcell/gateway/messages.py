@@ -101,9 +101,8 @@ def conversation(messages: list[Message]) -> list[ChatMessage]:
     while at < len(messages):
         message, ids = messages[at], [call.id for call in messages[at].tool_calls]
         results = messages[at + 1 : at + 1 + len(ids)]
-        if message.role == "tool" or sorted(ids) != sorted(
-            r.tool_call_id for r in results if r.tool_call_id is not None
-        ):
+        answered = [result.tool_call_id for result in results if result.tool_call_id is not None]
+        if message.role == "tool" or sorted(ids) != sorted(answered):
             raise bad_field("messages", f"messages[{at}]: tool_calls must be followed by one tool message for each id")
         places = {call: place for place, call in reversed(list(enumerate(ids)))}
         results.sort(key=lambda result: places[str(result.tool_call_id)])

@@ -54,9 +54,9 @@ class Credentials:
     def issue(self, audience: Audience, subject: str, valid_s: float = USUAL_DAYS * DAY_S, staff: bool = False) -> str:
         if not self._secrets:
             return subject
-        claims = {"aud": audience, "sub": subject, "exp": int(time.time() + valid_s)} | (
-            {"staff": True} if staff else {}
-        )
+        claims = {"aud": audience, "sub": subject, "exp": int(time.time() + valid_s)}
+        if staff:
+            claims["staff"] = True
         return jwt.encode(claims, next(iter(self._secrets.values())), "HS256", headers={"typ": None})
 
     def grant(self, audience: Audience, credential: str) -> Grant:

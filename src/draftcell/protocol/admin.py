@@ -15,26 +15,11 @@ Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
 
 # Worst first. With one of the first, phones are not being served. With the rest, they or the next failover are at risk.
 OUTAGES = ("verifier", "disk", "waiting", "cut_off")
-CAUSES = (
-    *OUTAGES,
-    *(
-        "texts",
-        "doubt",
-        "denials",
-        "stalls",
-        "records",
-        "secrets",
-        "settings",
-        "unreached",
-        "peer",
-        "site",
-        "standbys",
-        "engine",
-        "shaper",
-        "room",
-    ),
-    *("spare_links", "round_trip", "disk_space", "damage", "certificate", "full", "handover"),
-)
+RISKS = (
+    "texts", "doubt", "denials", "stalls", "records", "secrets", "settings", "unreached", "peer", "site", "standbys",
+    "engine", "shaper", "room", "spare_links", "round_trip", "disk_space", "damage", "certificate", "full", "handover",
+)  # fmt: skip
+CAUSES = OUTAGES + RISKS
 
 
 class Concern(Struct, frozen=True):

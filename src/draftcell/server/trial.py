@@ -73,9 +73,8 @@ class TrialRecord:
             replies = await verifier.rehearse(kept.own)
         except EngineError as error:
             raise UserError(f"model {name} fails a harmless request: {error}") from None
-        verifier.fingerprint += (
-            f"{WITH_REPLIES}{int.from_bytes(sha256(msgspec.json.encode(replies)).digest()[:6]) + 1:x}"
-        )
+        digest = int.from_bytes(sha256(msgspec.json.encode(replies)).digest()[:6]) + 1
+        verifier.fingerprint += f"{WITH_REPLIES}{digest:x}"
         if replies != kept.own:
             self._unsaved[REPLIES_FILE_NAME] = msgspec.json.encode(KeptReplies(replies))
 

@@ -48,9 +48,7 @@ class HeldDraft:
         self._left: list[float] = []  # for the root and then each token, the worth that its children have not taken
         self._leaves: list[float] = []  # likewise, its worth if it has no children
         self.session: Session | None = None  # while it has turns
-        self.merged: tuple[list[int], list[int]] | None = (
-            None  # with the server's guesses: tokens and parents, best first
-        )
+        self.merged: tuple[list[int], list[int]] | None = None  # tokens and parents with the server's, best first
         self.clear()
 
     def clear(self) -> None:

@@ -57,9 +57,8 @@ class Markers:
     def escape(self, text: str, by_model: bool = False) -> str:
         """The model may write markers that show, such as `<think>`, so its own turns keep those."""
         text = text.replace(ESCAPE, 2 * ESCAPE)
-        for _ in range(
-            MOST_LAYERS
-        ):  # the tokenizer's own search finds overlapping and normalised spellings, a layer at a time
+        # The tokenizer's own search finds overlapping and normalised spellings, a layer at a time.
+        for _ in range(MOST_LAYERS):
             starts = [
                 end - len(text[start:end].lstrip())
                 for number, start, end in self._find(text)

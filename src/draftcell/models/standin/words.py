@@ -24,9 +24,8 @@ class Words:
     stop_strings: tuple[str, ...] = ()
 
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
-        return (
-            "".join(f"{message.role}: {message.content}\n" for message in spelled_out(messages, tools)) + "assistant:"
-        )
+        turns = (f"{message.role}: {message.content}\n" for message in spelled_out(messages, tools))
+        return "".join(turns) + "assistant:"
 
     def published(self) -> dict[str, bytes]:
         template = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}assistant:"

@@ -91,9 +91,9 @@ class Downloads:
     def _answer(self, digest: str, takes_gzip: bool) -> tuple[str, bytes]:
         if (held := self.files.get(digest)) is None:
             return MISSING
-        return (
-            (f"{FOUND}Content-Encoding: gzip\r\n", held.zipped) if held.zipped and takes_gzip else (FOUND, held.plain)
-        )
+        if held.zipped and takes_gzip:
+            return f"{FOUND}Content-Encoding: gzip\r\n", held.zipped
+        return FOUND, held.plain
 
     async def _turn(self, size: int) -> None:
         now = monotonic()
