@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from draftcell.cli.check import check
 from draftcell.errors import UserError
 from draftcell.lab.check import merge
 from draftcell.lab.check.events import (
@@ -26,6 +25,7 @@ from draftcell.lab.check.events import (
 )
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.target import target_reply
+from draftcell.lab.commands.check import check
 from draftcell.lab.report.report import assess
 from draftcell.lab.report.summary import print_summary
 from draftcell.lab.report.times import Times

@@ -5,8 +5,8 @@ import json
 
 import pytest
 
-from draftcell.cli.check import check
 from draftcell.errors import UserError
+from draftcell.lab.commands.check import check
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings

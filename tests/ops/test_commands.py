@@ -7,7 +7,7 @@ from importlib import import_module
 import pytest
 
 from draftcell import __version__
-from draftcell.cli.commands import COMMANDS
+from draftcell.cli.commands import COMMANDS, OF_THE_LAB
 from draftcell.net.credentials import Credentials
 
 FLEET = 'servers = [{name = "a"}, {name = "b", host = "localhost"}]\ncells = []\n'
@@ -85,6 +85,6 @@ def test_every_command_is_listed_and_has_an_example(draftcell):
     listing = draftcell("--help").stdout
     for name in (name for group in COMMANDS.values() for name in group):
         assert re.search(rf"\b{name} +[A-Z]", listing)
-        module = name.replace("-", "_")
-        assert f"draftcell {name}" in getattr(import_module(f"draftcell.cli.{module}"), module).__doc__
+        package, module = "lab.commands" if name in OF_THE_LAB else "cli", name.replace("-", "_")
+        assert f"draftcell {name}" in getattr(import_module(f"draftcell.{package}.{module}"), module).__doc__
     assert "draftcell drain north" in draftcell("drain", "--help").stdout

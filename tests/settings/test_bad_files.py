@@ -9,11 +9,11 @@ from model_tools import need_models, save_tiny_model
 
 from draftcell.cli.switch_model import switch_model
 from draftcell.cli.token_file import TokenFile
-from draftcell.cli.up import up
 from draftcell.errors import UserError
 from draftcell.lab.check.events import read_history
 from draftcell.lab.check.merge import merge_histories
 from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.commands.up import up
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.models.load import load_model
 from draftcell.net.credentials import Credentials
@@ -55,7 +55,7 @@ def refused(path, harm, read):
 @pytest.mark.parametrize("harm", ANY_TEXT)
 @pytest.mark.parametrize("kind", READERS)
 def test_a_text_file(tmp_path, monkeypatch, kind, harm):
-    monkeypatch.setattr("draftcell.cli.up.interruptible", lambda: None)
+    monkeypatch.setattr("draftcell.lab.commands.up.interruptible", lambda: None)
     (path := tmp_path / "file.toml").write_text("seed = 12345678901234567890123456789012\n")
     refused(path, harm, lambda: READERS[kind](path))
 

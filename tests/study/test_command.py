@@ -3,8 +3,8 @@ from base64 import b64decode
 
 import pytest
 
-from draftcell.cli import study as command
 from draftcell.errors import UserError
+from draftcell.lab.commands import study as command
 from draftcell.lab.study import cache
 from draftcell.lab.study.cells import Effort
 from draftcell.lab.study.questions import QUESTIONS

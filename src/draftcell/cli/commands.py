@@ -63,6 +63,7 @@ COMMANDS = {
     },
 }
 
+OF_THE_LAB = {"demo", "up", *COMMANDS["Measure on real processes"], *COMMANDS["Simulate"]}
 FLAGS_FILE = Path("draftcell.toml")
 HELP = """Let hundreds of weak phones share one strong verifier.
 
@@ -77,8 +78,8 @@ for title, commands in COMMANDS.items():
     group = Group.create_ordered(title)
     for place, (name, summary) in enumerate(commands.items()):
         shown = None if name in sys.argv[1:2] else summary  # a summary would hide the command's own help
-        module = name.replace("-", "_")
-        app.command(f"draftcell.cli.{module}:{module}", name=name, help=shown, group=group, sort_key=place)
+        package, module = "lab.commands" if name in OF_THE_LAB else "cli", name.replace("-", "_")
+        app.command(f"draftcell.{package}.{module}:{module}", name=name, help=shown, group=group, sort_key=place)
 
 
 def parse() -> Callable[[], object]:

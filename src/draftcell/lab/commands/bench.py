@@ -3,9 +3,9 @@
 import sys
 from pathlib import Path
 
-from draftcell.cli.run_options import DEFAULTS, RunOptions
 from draftcell.lab.cluster.processes import interruptible
 from draftcell.lab.cluster.runner import run_bench
+from draftcell.lab.commands.run_options import DEFAULTS, RunOptions
 from draftcell.lab.report.summary import print_summary
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.settings import ControlSettings, PolicyName

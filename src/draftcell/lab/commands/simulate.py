@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Annotated
 
 from draftcell.cli.options import within
-from draftcell.cli.run_options import PolicyOptions
+from draftcell.lab.commands.run_options import PolicyOptions
 from draftcell.lab.report.summary import print_summary
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim import run

@@ -6,10 +6,10 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, cast, get_args
 
-from draftcell.cli.run_options import DEFAULTS, RunOptions
 from draftcell.errors import UserError
 from draftcell.lab.cluster.processes import interruptible
 from draftcell.lab.cluster.runner import Setup, run_bench
+from draftcell.lab.commands.run_options import DEFAULTS, RunOptions
 from draftcell.lab.report.comparison import Comparison, print_comparison
 from draftcell.lab.report.report import write_report
 from draftcell.lab.scenario.spec import load_scenario

@@ -1,0 +1,1 @@
+"""One file for each of the commands that need the lab."""
