@@ -113,7 +113,7 @@ late waits. So they say nothing of what the ticks, the spacing or the reserve ga
 ## Python 3.14
 
 The pinned libraries all install. About 2,300 tests ran under conda-forge's 3.14.8, but few of the simulator's, and none with real models. One fault was the server's: that build's `socket` has no `TCP_NOTSENT_LOWAT`, so every download failed (1c62ab0c).
-It has no `os.memfd_create` either, which a real model's grammars use. That is not mended.
+It has no `os.memfd_create` either, which a real model's grammars [used](bugs/grammars-need-memfd.md).
 
 ## What is left
 

@@ -7,18 +7,17 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | open | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | open | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
 | [A phone with no drafter loses its request if it moves before admission](notice-is-unknown-after-a-move.md) | open | [designing notices](../notices.md#phones-fetch-it) |
-| [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | open | [simulating `overload-staff`](../staff.md) |
 | [Notices that keep changing keep a cell from its home](notices-keep-a-cell-from-home.md) | open | `chaos`, seed 384 of the fleet `notices` |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
+| [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | partly fixed | [simulating `overload-staff`](../staff.md) |
 | [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | partly fixed | `chaos`, seed 41000219 |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
@@ -224,3 +223,5 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A short copy of a removed cell can pass for whole after a doubt](short-copy-of-a-removed-cell.md) | fixed | reading the code |
 | [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [`drain --erase` could delete the last copy of a removed cell](drain-erased-a-removed-cell.md) | fixed | `chaos` |
+| [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
+| [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |

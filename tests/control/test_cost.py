@@ -54,3 +54,10 @@ def test_long_uneven_prefills_do_not_hide_the_fixed_cost(seed):
     for prefilled in [0] * 4 + [rng.choice((0, 20, 60, 250)) for _ in range(40)]:
         cost.observe(1, 0, (0.01 + 0.002 * prefilled) * rng.uniform(1, 1.5), prefilled)
         assert cost.predict(1, 0) > 0.015 / 2  # or a usual batch would count as slow
+
+
+def test_one_slow_batch_of_two_is_not_multiplied_into_a_full_batch_that_is_slower_than_any():
+    cost = VerifierCost(16)
+    for sequences, seconds in [(1, 0.2), (16, 0.6), *[(1, 0.05)] * 5, (2, 0.6)]:
+        cost.observe(sequences, 0, seconds)
+    assert 0.6 <= cost.batch_s() < 0.8

@@ -2,6 +2,7 @@
 
 import logging
 
+import pytest
 from simulated import events, fleet, running
 
 from draftcell.engine.limits import Limit
@@ -49,3 +50,12 @@ def test_a_cell_that_has_refused_everybody_for_seconds_says_so_once(caplog):
     running({"count": 30, "reply_tokens": 3000}, max_batch=2, fixed_ms=100, for_s=14)
     (said,) = [each for each in caplog.messages if "no new request" in each]
     assert "has been admitted for 5 s; refusals by limit: turns" in said
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_a_verifier_that_is_too_slow_for_any_failover_serves_one_rider_at_a_time(lend):
+    riders = {"count": 3, "reply_tokens": 3, "join_s": 15, "questions": 1}
+    sim = fleet(CACHED | {"fixed_ms": 1900}, riders, lend=lend)
+    sim.run_for(50)
+    turns = [row["phone"] for row in events(sim, "ack") if row["tokens"]]
+    assert len(set(turns)) == 3 and turns == sorted(turns, key=turns.index)

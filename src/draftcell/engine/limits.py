@@ -24,6 +24,7 @@ class Thinning:
     """While there are too many, a newcomer may still take the place of two who have left.
 
     Refusing all would shed the load twice as fast, but nobody at the station would get a new reply meanwhile.
+    There is always one place, since refusing a lone rider protects nobody.
     """
 
     def __init__(self) -> None:
@@ -33,7 +34,7 @@ class Thinning:
         self._most = max(self._most * too_many, count)
 
     def places(self, count: int) -> int:
-        return self._most - 1 - count
+        return max(self._most - 1, 1) - count
 
     def admitted(self) -> None:
         self._most -= 1

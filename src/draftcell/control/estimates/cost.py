@@ -28,6 +28,7 @@ class VerifierCost:
     The fit is by fading least squares. Short prompts say little about prefill, whose fitted cost can then fall to
     nothing. So that cost is never put below its own doubt, and `most_prefill` bounds a batch whatever it is.
     The noise of long prefills can likewise swallow the fixed cost, so the shortest batch sets a floor for that.
+    The noise of small batches can pass for a cost of each sequence, so the longest batch sets a ceiling for that.
     """
 
     def __init__(self, max_batch: int) -> None:
@@ -42,6 +43,7 @@ class VerifierCost:
         self._proven_tokens_s = 0.0  # the quickest prefill of any batch, with all of its time counted
         self._largest_prefill = 0
         self._shortest = inf, (0, 0, 0)  # of all batches: its time, and its sequences, drafts and prefill
+        self._longest_s = 0.0
         self.busy_s = self.prefill_s = 0.0  # in all its batches so far
         self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
@@ -60,6 +62,7 @@ class VerifierCost:
         self._batches += 1
         self.busy_s += seconds
         self._shortest = min(self._shortest, (seconds, (sequences, drafted, prefilled)))
+        self._longest_s = max(self._longest_s, seconds)
         self.prefill_s += prefilled * self._fitted_prefill_s
         ratio = seconds / self.predict(sequences, drafted, prefilled)
         if self._batches > REFIT_EVERY:
@@ -109,6 +112,8 @@ class VerifierCost:
             del terms[int(fit.argmin())]
         costs = np.zeros(4)
         costs[terms] = fit
+        if (excess_s := costs[1] - self._longest_s / max(self.largest, 1)) > 0:
+            costs[:2] += excess_s * self._moments[0, 1] / self._moments[0, 0], -excess_s
         costs = np.maximum(costs, (1e-5, 0, 0, LEAST_PREFILL_S))
         shortest_s, shape = self._shortest
         costs[0] = max(costs[0], LEAST_PART * shortest_s - costs[1:] @ shape)

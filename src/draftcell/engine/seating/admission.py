@@ -7,7 +7,7 @@ from math import ceil
 from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.limits import Limit, Thinning
 from draftcell.engine.seating.capacity import Capacity
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS
 
 RETRY_S = 1.0
 RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
@@ -69,6 +69,8 @@ class Admission:
     def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
         self._resuming.pop(phone, None)
         seats = self._seats()
+        if staff:  # the first to come find none kept, so they borrow from the sessions that might resume
+            seats = max(seats, min(seats + ceil(SPARE_STAFF_PART * seats), self._capacity.for_resumes(), MAX_ADMITTED))
         free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
         if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
             self._thinning.admitted()
