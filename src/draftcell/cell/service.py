@@ -91,6 +91,10 @@ class Resources:
         """Of those, the ones that are not yet admitted."""
         return sum(scheduler.placement.starting for scheduler in self.loop.schedulers)
 
+    def hung(self, now: float) -> bool:
+        """The verifier is overdue by more than this process's own stalls explain."""
+        return self.loop.runner.hung(now - self.stalls.behind_s, self.stalls.woke_at)
+
     def room(self, expected: int) -> int:
         """For the sessions of a cell that moves here, beside those that are expected."""
         return max(capacity.sessions(self.cost, after_loss=True) - self.sessions() - expected, 0)
@@ -239,7 +243,7 @@ class Service:
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,
-            "its verifier has hung": min(now - runner.ends_at, awake_s) * runner.hung(now, stalls.woke_at),
+            "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             "its verifier has become slow": max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
             "its disk has stalled": min(disk_s, awake_s),

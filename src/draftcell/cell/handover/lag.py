@@ -9,6 +9,7 @@ from draftcell.replication.timing import ABSENT_S, LATE_S
 
 TIMER_S = 0.002  # any timer may be this late
 LATE_MEMORY_S = 1.0
+BATCH_TURNS = 4  # of the loop, in which it hears the end of two batches
 
 
 class Delays:
@@ -39,7 +40,8 @@ class Stalls(Delays):
     def __init__(self, clock: Clock) -> None:
         super().__init__()
         self.woke_at = -inf  # from a pause, a long task or a jump of the clock, after which everything looks overdue
-        self.late_s = self._last_late_s = 0.0  # by which its ticks usually run late, and by which the last one did
+        self.late_s = 0.0  # by which its ticks usually run late
+        self._turns_s = deque([0.0], maxlen=BATCH_TURNS)  # by which the latest were
         self._clock = clock
         self._due_at, self._cpu_s = inf, 0.0
 
@@ -47,6 +49,11 @@ class Stalls(Delays):
     def lost_s(self) -> float:
         """One pause, or a jump of the clock, says nothing of the next. So none counts for more than another."""
         return self.total_s - self.longest_s + self.repeated_s
+
+    @property
+    def behind_s(self) -> float:
+        """By how much a punctual verifier may look late."""
+        return sum(self._turns_s)
 
     @property
     def stalling(self) -> bool:
@@ -57,9 +64,10 @@ class Stalls(Delays):
         cpu_s = self._clock.cpu_s()
         self.note(now, max(now - self._due_at - (cpu_s - self._cpu_s) - TIMER_S, 0.0) * (1 - crowded))
         late_s = min(max(now - self._due_at - TIMER_S, 0.0), LATE_S)
-        repeated_s, self._last_late_s = min(late_s, self._last_late_s), late_s  # so that one pause counts for nothing
+        repeated_s = min(late_s, self._turns_s[-1])  # so that one pause counts for nothing
         self.late_s += (repeated_s - self.late_s) * (next_at - now + repeated_s) / LATE_MEMORY_S
         self._due_at, self._cpu_s = next_at, cpu_s
+        self._turns_s.append(late_s)
         if late_s == LATE_S:
             self.woke_at = now
 

@@ -25,7 +25,7 @@ MANY_PHONES = 10
 
 
 def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Concern]:
-    if resources.loop.runner.hung(now):
+    if resources.hung(now):
         yield Concern("verifier", "the verifier has hung")
     if resources.stalls.stalling:
         lost = min(resources.stalls.total_s / PROMISED_WAIT_S, 1)
