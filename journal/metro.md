@@ -106,3 +106,7 @@ It ran at 0f76539, on 60 new machines. That commit had slices by bids and spaced
 The hub's three cells went to three servers, and no admitted rider was late. But one heir then admitted no new request in cell 43 for 17 s, until the cell went home, which [fails the run](bugs/late-waits-after-a-hubs-crash.md).
 The power cut held by 0.05 s, which is no slack. One healthy server handed its cell over for 7 s, "as its verifier has hung", which I did not trace.
 So 270 stations have not been run.
+
+## The third run
+
+The question is whether an heir now admits riders to the cell that it inherited, and how much slack the power cut has gained. The dark cell's cause was inferred from logs, and only these machines have shown it.
