@@ -275,3 +275,24 @@ def test_a_session_that_expires_and_comes_again_in_one_write_survives_a_restart(
     logs = []
     world.run_to(world.now + 1)
     assert everything(SessionLog(0, Folder(world, 0.001), world, logs[0], RETENTION_S)) == {again.session: again}
+
+
+@pytest.mark.parametrize("start", [0, 5], ids=["whole", "its end"])
+@pytest.mark.parametrize("after", ["log", "new log", "archive"])
+@pytest.mark.parametrize("before", ["log", "new log", "archive"])
+def test_a_later_request_for_less_of_a_reply_takes_none_of_it_from_the_files(tmp_path, before, after, start):
+    async def write(part, place):
+        async with opened(tmp_path) as (_, copy):
+            take(copy, replace(part, touched=copy.table.clock))
+            if place == "archive":
+                copy.table.follow(copy.table.clock + 2 * int(session_log.AT_REST_S))
+            if place != "log":
+                copy.erase(set())
+            await synced(copy)
+            assert bool(copy.table.sessions) == (place != "archive")
+
+    long = replace(piece(1, 0, 9), rank=(1, 1))
+    asyncio.run(write(long, before))
+    asyncio.run(write(replace(piece(1, start, 5), rank=(2, 1)), after))
+    found = reopened(tmp_path)[long.session]
+    assert found.tokens == long.tokens and found.rank > long.rank

@@ -7,7 +7,7 @@ from simulated import Probe, flowing, running
 
 from draftcell.cell.node import Node
 from draftcell.lab.sim.custody import Custody, texts_in
-from draftcell.lab.sim.disk import ERASURES, CellContents
+from draftcell.lab.sim.disk import ERASURES, CellContents, Replies
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.findings import Excuse
 from draftcell.lab.sim.lasting import Lasting
@@ -62,6 +62,14 @@ def test_a_disk_no_longer_counts_for_tokens_that_a_later_rank_has_cut_off(finish
     )
     contents.logs = [list(map(encode, pieces))]
     assert texts_in(contents) == {b"id": [0] * kept}
+    assert Replies(contents).lengths == {b"id": kept}
+
+
+def test_nor_for_tokens_after_a_shorter_text_that_differs():
+    replies, head = Replies(None), Head("phone", Request("Which platform?", 1, 10))
+    replies.add([Piece(b"id", 0, 0, bytes(36), Finish.NOT_YET, head, rank=(1, 1))])
+    replies.add([Piece(b"id", 0, 4, b"\1\0\0\0", Finish.NOT_YET, None, rank=(2, 1))])
+    assert replies.lengths == {b"id": 5}
 
 
 def test_a_primary_that_lacks_an_acknowledged_token_is_caught_though_no_phone_asks_for_it():

@@ -14,7 +14,7 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterable
 
-from draftcell.lab.sim.disk import CellContents, Contents, logged, outranks
+from draftcell.lab.sim.disk import CellContents, Contents, Replies, logged
 from draftcell.lab.sim.doubts import Doubts
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
@@ -22,7 +22,6 @@ from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
-from draftcell.protocol.peer import OPERATOR, Piece, Rank
 from draftcell.protocol.phone import Ack, Admit, Hello
 from draftcell.replication.log_format import Standing
 from draftcell.sessions.session import TOKEN_TYPE
@@ -193,15 +192,7 @@ def _text_on(machine: Machine, cell: int, session: bytes) -> list[int] | None:
 
 
 def texts_in(contents: CellContents) -> Texts:
-    """The log is in the order of the changes, so a piece that differs from the text before it has replaced that."""
-    texts: Texts = {}
-    ranks: dict[bytes, Rank] = {}
-    for piece in (*contents.archived.values(), *logged(contents.entries, Piece)):
-        if piece.head is not None and piece.head.phone == OPERATOR:
-            continue
-        text = texts.get(piece.session) if piece.head is None else texts.setdefault(piece.session, [])
-        if text is not None and piece.start <= len(text):
-            tokens = array(TOKEN_TYPE, piece.tokens).tolist()
-            if (outranks(piece, ranks) and piece.finish) or text[piece.start : piece.start + len(tokens)] != tokens:
-                text[piece.start :] = tokens
-    return texts
+    replies = Replies(contents)
+    return {
+        name: array(TOKEN_TYPE, text).tolist() for name, text in replies.texts.items() if name not in replies.notices
+    }

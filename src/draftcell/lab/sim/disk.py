@@ -8,12 +8,12 @@ from typing import NamedTuple, Self, TypeVar
 from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.world import Callback, Process, World
 from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
-from draftcell.protocol.peer import Piece, Rank, encode
+from draftcell.protocol.peer import OPERATOR, Piece, Rank, encode
 from draftcell.replication import log_format
 from draftcell.sessions.archive import Archive
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.lines import expired, line_of
-from draftcell.sessions.session import version_of
+from draftcell.sessions.session import TOKEN_BYTES, version_of
 
 T = TypeVar("T")
 
@@ -22,11 +22,38 @@ def logged(entries: list[bytes], kind: type[T]) -> list[T]:
     return [entry for entry in map(log_format.decode, entries) if isinstance(entry, kind)]
 
 
-def outranks(piece: Piece, ranks: dict[bytes, Rank]) -> bool:
-    """Whether it ends its session's text even if that was longer. `ranks` has those of the pieces before it."""
-    before = ranks.get(piece.session, piece.rank)
-    ranks[piece.session] = max(before, piece.rank)
-    return piece.rank > before
+class Replies:
+    """Each session's text as a disk has it, read with none of the servers' merge.
+
+    A log is in the order of the changes, so a piece that differs from the text before it has replaced that, unless
+    its request is earlier. One that agrees takes nothing away, unless it ends the reply of a later request.
+    """
+
+    def __init__(self, contents: "CellContents | None") -> None:
+        self.texts: dict[bytes, bytearray] = {}
+        self.lengths: dict[bytes, int] = {}
+        self.notices: set[bytes] = set()
+        self._makers: dict[bytes, tuple[Rank, int]] = {}  # the request and the engine of each text's last token
+        if contents is not None:
+            self.add([*contents.archived.values(), *logged(contents.entries, Piece)])
+
+    def add(self, pieces: list[Piece]) -> None:
+        for piece in pieces:
+            session, start = piece.session, piece.start * TOKEN_BYTES
+            if piece.head is not None and session not in self.texts:
+                self.texts[session], self.lengths[session] = bytearray(), 0
+                self._makers[session] = piece.rank, piece.engine
+                if piece.head.phone == OPERATOR:
+                    self.notices.add(session)
+            if (text := self.texts.get(session)) is None or start > len(text):
+                continue
+            rank, engine = self._makers[session]
+            if piece.rank < rank and piece.head is None and not piece.tokens.startswith(text[start:]):
+                continue
+            ends = piece.rank > rank and (piece.finish or piece.engine != engine)
+            if ends or not text.startswith(piece.tokens, start):
+                text[start:] = piece.tokens
+                self.lengths[session], self._makers[session] = len(text) // TOKEN_BYTES, (piece.rank, piece.engine)
 
 
 class CellContents:

@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftcell.lab.sim.cluster import Cluster
-from draftcell.lab.sim.disk import logged, outranks
+from draftcell.lab.sim.disk import Replies, logged
 from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.findings import Harm, TextError
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
@@ -28,7 +28,7 @@ from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.served import ServedTime
 from draftcell.lab.sim.world import Process, ViolationError
-from draftcell.protocol.peer import Member, Piece, Rank, Record
+from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.protocol.phone import (
     Ack,
     Admit,
@@ -46,7 +46,6 @@ from draftcell.protocol.phone import (
     to_phone,
 )
 from draftcell.replication.log_format import Standing
-from draftcell.sessions.session import TOKEN_BYTES
 
 LEAST_COPIES = 2
 
@@ -55,12 +54,7 @@ REQUEST_TAGS = {msgspec.msgpack.encode(kind.__struct_config__.tag) for kind in (
 _greeted = lru_cache(4096)(from_phone.decode)
 
 
-class Lengths(dict[bytes, int]):
-    """By session; a session that is absent counts as -1."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.ranks: dict[bytes, Rank] = {}
+Lengths = dict[bytes, int]  # by session; one that is absent counts as -1
 
 
 class Watch:
@@ -83,8 +77,8 @@ class Watch:
         self._retired: set[tuple[str, int]] = set()  # of those
         self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
         # By cell and server. A disk may be wiped afterwards.
-        self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(Lengths))
-        self._on_disk: dict[tuple[int, Process], Lengths] = {}
+        self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(dict))
+        self._on_disk: dict[tuple[int, Process], Replies] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._given_up: Container[Machine] = ()
         self._doubts: dict[object, tuple[float, list[Lengths]]] = {}  # when each began, and the other disks then
@@ -126,8 +120,8 @@ class Watch:
         machine.folder.on_synced = partial(self._synced, machine)
 
     def _synced(self, machine: Machine, cell: int, bodies: list[bytes], archived: list[Piece]) -> None:
-        on_disk, ever = self._disk(machine, cell), self._ever_synced[cell][machine.name]
-        _extend(on_disk, pieces := archived + logged(bodies, Piece))
+        on_disk, ever = self._replies(machine, cell), self._ever_synced[cell][machine.name]
+        on_disk.add(pieces := archived + logged(bodies, Piece))
         self._served.synced(machine, cell)
         standing, known = logged(bodies[:1], Standing)[0], self._records.get(cell)
         if (
@@ -141,7 +135,7 @@ class Watch:
         if not standing.whole:
             machine.folder.archive(cell).memory = Memory()
         for piece in pieces:
-            if (length := on_disk.get(piece.session, -1)) > ever.get(piece.session, -1):
+            if (length := on_disk.lengths.get(piece.session, -1)) > ever.get(piece.session, -1):
                 ever[piece.session] = length
 
     def _own(self, machine: Machine, record: Record) -> bool:
@@ -149,9 +143,12 @@ class Watch:
         return record.primary in (node.me for node in machine.nodes)
 
     def _disk(self, machine: Machine, cell: int) -> Lengths:
-        if (lengths := self._on_disk.get((cell, machine.process))) is None:
-            lengths = self._on_disk[cell, machine.process] = lengths_on_disk(machine, cell)
-        return lengths
+        return self._replies(machine, cell).lengths
+
+    def _replies(self, machine: Machine, cell: int) -> Replies:
+        if (replies := self._on_disk.get((cell, machine.process))) is None:
+            replies = self._on_disk[cell, machine.process] = Replies(machine.folder.contents.get(cell))
+        return replies
 
     def _overheard(self, machine: Machine, greeting: bytes, data: bytes, sent: bool) -> None:
         if sent:
@@ -325,15 +322,4 @@ class Watch:
 
 
 def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
-    lengths = Lengths()
-    if (contents := machine.folder.contents.get(cell)) is not None:
-        _extend(lengths, contents.archived.values())
-        _extend(lengths, logged(contents.entries, Piece))
-    return lengths
-
-
-def _extend(lengths: Lengths, pieces: Iterable[Piece]) -> None:
-    for piece in pieces:
-        held, end = lengths.get(piece.session, -1), piece.start + len(piece.tokens) // TOKEN_BYTES
-        if (piece.head is not None or 0 <= piece.start <= held) and (outranks(piece, lengths.ranks) or end > held):
-            lengths[piece.session] = end
+    return Replies(machine.folder.contents.get(cell)).lengths
