@@ -56,21 +56,16 @@
             directory_mode: "0755"
           loop: ["dist/{{ wheel }}", constraints.txt]
           register: package
-        - name: Install them
-          ansible.builtin.pip:
-            name: "{{ opt }}/{{ wheel }}[{{ extras }}]"
-            extra_args: "-c {{ opt }}/constraints.txt"
-            virtualenv: "{{ opt }}"
-            virtualenv_command: python3 -m venv
-            umask: "0022"
-        - name: Replace another build of the same version
-          ansible.builtin.pip:
-            name: "{{ opt }}/{{ wheel }}"
-            state: forcereinstall
-            extra_args: --no-deps
-            virtualenv: "{{ opt }}"
-            umask: "0022"
-          when: package is changed
+        # Ansible's own module for pip needs a library that a fresh server may lack.
+        - name: Install them, also over another build of the same version
+          ansible.builtin.shell:
+            chdir: "{{ opt }}"
+            cmd: >-
+              umask 022 && { test -x bin/pip || python3 -m venv .; }
+              {% if package is changed %} && bin/pip install --force-reinstall --no-deps {{ wheel }} {% endif %}
+              && bin/pip install -c constraints.txt {{ (wheel ~ '[' ~ extras ~ ']') | quote }}
+          register: pip
+          changed_when: "'Successfully installed' in pip.stdout"
 
     - name: Make the folders
       ansible.builtin.file:
