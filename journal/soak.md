@@ -29,6 +29,7 @@ Each row is one run, and gives MB at the first and the last count.
 | The same | Small buffers | 121 to 169 | 188 to 203, and rising by 1 |
 | 500; 8,000 to 16,000 | No cycle | 104 to 105 | 77 to 82 |
 | The same | Both | 105 to 105 | 78 to 79 |
+| 2,400; 10,000 to 120,000 | Both | 107 to 109 | 195 to 213 |
 
 **The main process grew by 1.4 kB for each arrival.** tracemalloc found 12,430 connections beside 2,400 links. A connection and its throttle referred to each other, so one that had lived long enough to be old
 waited for the collection every five minutes. Closing now breaks the cycle. Phones that a shaper binds have no throttle, which is why the runs above did not show it.
@@ -36,4 +37,4 @@ waited for the collection every five minutes. Closing now breaks the cycle. Phon
 **The front's buffers** are mostly never touched, so they cost little at first. Presumably, as links come and go, other data lands in them, and ever more of the heap is resident: up to 1.3 GB for 2,400 links.
 A phone's link now has one record each way, 33 kB. That cost 13 MB more at the start, but bounds those buffers at 80 MB. Their effect on speed was not measured.
 
-The run with both changes was cut short at 16,000 arrivals, so 60,000 have not been shown to level off.
+In the last run both were level from 60,000 arrivals on: the main process at 109 MB, and the front between 200 and 217. The machine was busy, so only 113 phones came a second, for 18 minutes.

@@ -54,3 +54,33 @@ Ticks are a quarter of a large fleet and two fifths of a small one, most of that
 
 Two threads that share a core spin for each other. One run in four once hit a timeout of 300 s that way, since tests imported torch before the server's spin count was set. They now set it first.
 Even so, a test of 10 s had not ended after five minutes beside other busy processes of equal priority. So the model tests must stay in the lane that has priority.
+
+## Passing on a slow machine
+
+A test of the data folder ran for over 300 s on one machine, and 62 s on a busy one. It read in a loop of `sleep(0)` until each write was done.
+A thread that wants the GIL asks for it only after a whole switch interval in which it was never let go. That loop let go at every read, and took it back before the writer's thread woke.
+
+Can a server do that to itself? A compaction with 15 segments makes 39 system calls, of which 17 check that files are in place. Each figure is the median of seven, on a busy machine, at the server's interval of 0.5 ms.
+
+| The loop | A compaction |
+| --- | --- |
+| Idle | 34 ms |
+| Never rests, and lets go every 2 ms | 44 ms |
+| Lets go every 0.2 ms, and rests for 1 ms in 11 | 64 ms |
+| Never rests, and lets go every 0.2 ms | 198 ms |
+| The same, every 0.02 ms | 120 ms |
+
+So it can, by about 0.16 s, if its turns are short and it has no idle time at all. Plain appends go through the writer process, and a loop that is that busy has long turns, so the server was left as it is.
+The test now stops its reader before each read, and gives it turns. It takes 6 s, and fails within a second if the reader's check for deleted rows is taken out, or a dropped segment keeps its rows.
+
+Reading the other tests for that kind of fault found these:
+
+| Fault | Change |
+| --- | --- |
+| Three files that use real sockets and deadlines were among the simulated tests, which get 1.5% of a busy core | They have moved to `tests/net`. |
+| On two cores, the unit and model tests can leave a simulated test almost no CPU for as long as its timeout | Timeouts are only for hangs: an hour there, and 15 minutes elsewhere |
+| Hypothesis drew new examples in each run | It repeats them. `--hypothesis-profile=random` looks for new ones. |
+| The browser's tests could take the port of another test's killed server | They respect its claim. |
+| A token had 3 s to be used, and phones' processes 2 s to start | 7 s and 6 s |
+
+Tests of real servers still hold them to the promised 2 s and 5 s, so a machine that stands still for seconds will fail them.
