@@ -38,6 +38,13 @@ class Lookahead:
         else:
             self._call_at(plan_at, partial(self._step, self._timed_read))
 
+    def put_off(self, wanted_at: float) -> bool:
+        """False if it is time to plan a batch that is wanted then."""
+        early = self._clock.time() < wanted_at - self._lead_s - LEAD_MARGIN * LEAST_LEAD_S
+        if early and not (self.at and self._ends_at == wanted_at):
+            self.before(wanted_at)
+        return early
+
     def _read_ahead(self, plan_at: float, due_at: float) -> None:
         self._timed_read()
         self._call_at(plan_at, partial(self._step, self._read))

@@ -28,7 +28,7 @@ class BatchLoop:
         self._lender = lender
         self._cpu = cpu
         self._clock = clock
-        self._lookahead = Lookahead(clock, lambda: runner.batches == 1, self.catch_up, self._step)
+        self._lookahead = Lookahead(clock, lambda: runner.batches == 1 or runner.idle and runner.wanted_at > 0, self.catch_up, self._step)
         self._held_until = self._borrowing_until = self._saved_at = 0.0
         self._catching_up = False
 
@@ -84,6 +84,8 @@ class BatchLoop:
 
     def _step(self) -> None:
         """Plan, and verify."""
+        if self._lookahead.put_off(self.runner.wanted_at):
+            return
         now = self._clock.time()
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
         if batch is None and self.runner.idle:

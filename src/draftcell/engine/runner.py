@@ -51,6 +51,11 @@ class BatchRunner:
         return self.measured and not self.batches
 
     @property
+    def wanted_at(self) -> float:
+        """A verifier that others share may have no use for the next batch until some time."""
+        return -inf
+
+    @property
     def slow(self) -> bool:
         return median(self._recent) > SLOW
 
@@ -121,7 +126,7 @@ class BatchRunner:
             then(verified)
 
         if len(jobs) == self._cost.max_batch and self.measured:
-            self._cost.delayed(self._clock.time() - max(self.due_at, self.rested_at))
+            self._cost.delayed(self._clock.time() - max(self.due_at, self.rested_at, self.wanted_at))
         predicted_s = self.last_s = self._cost.predict(len(jobs), drafted, prefilled)
         self.due_at = max(self.due_at, self._clock.time()) + self.last_s
         self.batches += 1

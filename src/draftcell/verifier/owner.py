@@ -11,10 +11,11 @@ from draftcell.models.base import Verified, Verifier
 from draftcell.ports import Clock, Timer
 from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
-from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
+from draftcell.verifier.shares import ROUND_S, cache_shares, prefill_speedup, round_batches, time_shares
 
 LINGER_PART = 0.25  # of a batch's fixed cost
 LONGEST_LINGER_S = 0.01
+PACKING_S = 0.002  # for a slice to reach the verifier
 
 
 class Owner:
@@ -30,26 +31,31 @@ class Owner:
         self._demands = [Demand()] * workers
         self._rooms = [0] * workers  # the most that each may be filling
         self._running = self._cached = 0
-        self._awaited: set[Tenant] = set()  # just answered, and likely to send their next slices at once
+        self._invited: dict[Tenant, tuple[float, int]] = {}  # when each one's next slice is due, and its likely rows
+        self._awaited: set[Tenant] = set()  # answered and due, so likely to send their next slices at once
+        self._drafted = 0  # in the last batch
         self._linger: Timer | None = None
         self._cost = VerifierCost(slots(verifier))
         self._probes = Prefill(verifier, self._cost)
         self.runner = BatchRunner(verifier, self._probes, self._cost, clock, None)
 
-    def join(self, worker: int, answer: Callable[[Verified], object]) -> None:
-        self._tenants[worker] = Tenant(TAG + b"%d" % next(self._lives), answer)
+    def join(self, worker: int, answer: Callable[[Verified], object], invite: Callable[[float], object]) -> None:
+        self._tenants[worker] = Tenant(TAG + b"%d" % next(self._lives), answer, invite)
 
     def leave(self, worker: int) -> None:
         """Its slices are dropped, and so is the text that only it counted on."""
-        self._packer.evict(self._tenants.pop(worker))
+        self._packer.evict(tenant := self._tenants.pop(worker))
+        self._invited.pop(tenant, None)
         self._demands[worker], self._rooms[worker] = Demand(), 0
         self._feed()
 
     def submit(self, worker: int, given: Slice) -> None:
-        self._packer.add(self._tenants[worker], given)
+        self._packer.add(tenant := self._tenants[worker], given)
         if given.rows:
-            self._awaited.discard(self._tenants[worker])
+            self._awaited.discard(tenant)
         self._feed()
+        if given.rows:
+            self._invite(tenant, len(given.rows))
 
     def terms(self, worker: int, demand: Demand) -> Terms:
         self._demands[worker], cost = demand, self._cost
@@ -80,13 +86,23 @@ class Owner:
         self._rooms[worker] = max(room, self._demands[worker].room)
         return room
 
+    def _invite(self, tenant: Tenant, rows: int) -> None:
+        """Its next slice follows all that are here or invited. If it came before its batch, it would only go stale."""
+        now, full = self._clock.time(), self._verifier.max_batch
+        invited = {each: due for each, due in self._invited.items() if each is not tenant and due[0] > now - ROUND_S}
+        batches = (self._packer.rows + sum([due[1] for due in invited.values()])) // full
+        at = max(self.runner.due_at, now) + batches * self._cost.predict(full, self._drafted) - PACKING_S
+        self._invited = invited | {tenant: (at := min(at, now + 2 * ROUND_S), rows)}
+        tenant.invite(at)
+
     def _feed(self) -> None:
-        """A batch that is not full waits for the running one, and then for the workers that were in that one."""
+        """A batch that is not full waits for the running one, and then a little for the slices that are due."""
         runner, packer, full = self.runner, self._packer, self._verifier.max_batch
         while runner.batches == self._running < (2 if packer.rows >= full else not self._awaited):
             if not (batch := packer.pack()).jobs:
                 break
             self._running += 1
+            self._drafted = sum([len(job.draft) for job in batch.jobs.values()])
             runner.submit(list(batch.jobs.values()), 0, partial(self._verified, batch))
         self._answer(typical=True)  # a slice may have had only prefixes that were cached already
 
@@ -97,7 +113,7 @@ class Owner:
             for place, verdict in zip(places, verdicts, strict=False):
                 pending.verdicts[place] = verdict
         self._answer(verified.typical)
-        self._awaited = {pending.tenant for pending, _ in batch.spans if not pending.tenant.unanswered}
+        self._awaited = {each for each, due in self._invited.items() if due[0] <= verified.end and not each.unanswered}
         if self._linger is not None:
             self._linger.cancel()
         if self._awaited:
@@ -110,7 +126,8 @@ class Owner:
             self._on_batch(list(batch.jobs.values()), verified)
 
     def _stop_lingering(self) -> None:
-        self._awaited.clear()
+        while self._awaited:
+            self._invited.pop(self._awaited.pop(), None)
         self._feed()
 
     def _answer(self, typical: bool) -> None:

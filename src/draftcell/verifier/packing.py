@@ -37,6 +37,7 @@ class Tenant:
 
     tag: bytes  # ends its sessions' keys, since two workers may have one session, and know nothing of each other
     answer: Callable[[Verified], object]
+    invite: Callable[[float], object]  # to have its next slice here by that time, and no sooner than it must
     known: dict[bytes, tuple[bytes, SharedPart | None]] = field(default_factory=dict)
     requests: dict[bytes, Request] = field(default_factory=dict)  # that its next rows may leave out
     unanswered: "deque[Pending]" = field(default_factory=deque)

@@ -88,6 +88,7 @@ class SharedVerifier:
         self.prefill = Prefill(self, self.cost)
         self.prefill.cache.limit = min(terms.room, facts.cache_tokens)
         self.wants_probe = False
+        self.invited_at = 0.0  # when the owner wants the next slice
         self.asked_at: float | None = None  # for terms that have not come yet
         self._port = port
         self._clock = clock
@@ -108,13 +109,16 @@ class SharedVerifier:
             reply = bytes(job.tokens)[: job.position * TOKEN_BYTES]
             parents = None if job.parents is CHAIN else list(job.parents)
             rows.append(Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check))
-        self._waiting.append((self._clock.time(), done))
+        self._waiting.append((self._clock.time() - max(self.invited_at - self._ended_at, 0.0), done))
         self._send(rows)
 
     def forget(self, session: bytes) -> None:
         if session in self._requests:
             del self._requests[session]
             self._forgotten.append(session)
+
+    def invite(self, at: float) -> None:
+        self.invited_at = at
 
     def verified(self, verified: Verified) -> None:
         """A slice's time runs from the end of the one before, as if it had had a verifier to itself."""
@@ -159,6 +163,10 @@ class SliceRunner(BatchRunner):
     def __init__(self, verifier: SharedVerifier, clock: Clock) -> None:
         self._shared = verifier
         super().__init__(verifier, verifier.prefill, verifier.cost, clock, None)
+
+    @property
+    def wanted_at(self) -> float:
+        return self._shared.invited_at
 
     @property
     def slow(self) -> bool:

@@ -37,13 +37,16 @@ class ToOwner:
         self._process, self._station = process, station or process
         self.down = partial(process.run_after, HOP_S, self)
         self.share = SharedVerifier(self, verifier, Facts.of(verifier), owner.terms(number, Demand()), process)
-        owner.join(number, lambda verified: self.down(partial(self.share.verified, verified)))
+        owner.join(number, partial(self._tell, self.share.verified), partial(self._tell, self.share.invite))
 
     def submit(self, given: Slice) -> None:
         self._up(partial(self._owner.submit, self._number, given))
 
     def demand(self, demand: Demand) -> None:
         self._up(lambda: self.down(partial(self.share.adopt, self._owner.terms(self._number, demand))))
+
+    def _tell(self, method: Callable[[Any], object], news: object) -> None:
+        self.down(partial(method, news))
 
     def _up(self, call: Callback) -> None:
         self._station.run_after(HOP_S, self, lambda: self._process.alive and call())

@@ -48,7 +48,8 @@ class Life:
         station = self._station
         await self.channel.open(self._sockets[0])
         await self._questions.open(self._sockets[1])
-        station.owner.join(self.number, lambda verified: self.channel.tell("verified", encode(verified)))
+        tell = self.channel.tell
+        station.owner.join(self.number, lambda done: tell("verified", encode(done)), lambda at: tell("invite", at))
         self._joined, brief = True, station.brief(self.number)
         await self.channel.ask("start", brief)
         self.started = True

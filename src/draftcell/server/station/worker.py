@@ -151,6 +151,9 @@ class Worker:
     def verified(self, data: bytes) -> None:
         self._clock.run_timer(partial(self._verifier.verified, decode(data)))
 
+    def invite(self, at: float) -> None:
+        self._verifier.invite(at)
+
     def adopt(self, terms: Terms) -> None:
         self._verifier.adopt(terms)
 
