@@ -10,7 +10,6 @@ from typing import TypeVar, TypeVarTuple
 from draftcell.client.links import Links
 from draftcell.client.rest import Rest
 from draftcell.models.base import Drafter
-from draftcell.models.chats import common_length
 from draftcell.models.guesses import checked_token
 from draftcell.ports import Clock
 from draftcell.protocol.limits import ALIVE_EVERY_S, MAX_DRAFT_TOKENS
@@ -178,7 +177,10 @@ class Chain(Drafting):
         return self._tokens
 
     def _sent_of(self, tokens: list[int]) -> int:
-        return common_length(self._tokens[: max(self._sent - self._start, 0)], tokens)
+        count = max(min(self._sent - self._start, len(tokens)), 0)
+        while self._tokens[:count] != tokens[:count]:
+            count -= 1
+        return count
 
     def _advance(self, reply: Sequence[int], new: list[int]) -> None:
         """The chain lives on only if it foresaw all of `new`."""
@@ -220,7 +222,8 @@ class Chain(Drafting):
         self._tell(self._drafter.run_to, self._draft_max)
 
     def _add(self, given: int) -> None:
-        if (token := self._tell(checked_token, given)) is None:
+        sound = type(given) is int and 0 <= given <= LARGEST_COUNT and not self._broken
+        if (token := given if sound else self._tell(checked_token, given)) is None:
             return
         now = self._clock.time()
         self._pace.observe(now - self._token_began_at)

@@ -236,12 +236,14 @@ class Links:
             line.link.close()
             self.closed(line, "it sent a message that is not in the protocol")
             return
-        if isinstance(message, Prefixes | Posted):
+        if isinstance(message, Ack):
+            self._owner.answered(message, line is self.primary)
+        elif isinstance(message, Prefixes | Posted):
             self._owner.offered(message)
         elif isinstance(message, Kept):
             self._owner.told(message)
         elif not isinstance(message, Status):
-            if line is self._last_primary and not isinstance(message, Ack):
+            if line is self._last_primary:
                 self.asking_bytes, self._unproven = 0, False
             self._owner.answered(message, line is self.primary)
             if isinstance(message, Admit) and self.primary not in (None, line) and line.epoch == self.epoch:
@@ -297,11 +299,14 @@ class Links:
         if primary is None or self._beside is not None or not self._needed:
             return
         if (at := primary.heard_at + QUIET_S) <= (now := max(now, due_at)):
-            older = [line for line in self._lines.values() if line.dialled_at <= primary.heard_at]
-            spares = [line for line in older if line.status and line is not primary]
-            if len(older) < 2 or (self._lookout.slow and len(spares) + 1 < len(self._lines)):
+            older, spares, heard_at = 0, [], -inf
+            for line in self._lines.values():
+                if line.dialled_at <= primary.heard_at:
+                    older, heard_at = older + 1, line.heard_at if line.heard_at > heard_at else heard_at
+                    if line.status and line is not primary:
+                        spares.append(line)
+            if older < 2 or (len(spares) + 1 < len(self._lines) and self._lookout.slow):
                 return
-            heard_at = max(line.heard_at for line in older)
             at = now + LATE_LOOK_S  # if this process is behind, it may not have read what has come
             if now < due_at + LATE_LOOK_S:
                 call = partial(self._call, [*spares, primary][:2]) if spares and not self._uploading else None
@@ -546,8 +551,7 @@ class Links:
         if self._dial_timer is not None:
             self._dial_timer.cancel()
             self._dial_timer = None
-        due = self._due_times() if self._needed else {}
-        if not due:
+        if not (self._needed and (due := self._due_times())):
             return
         now = self._clock.time()
         url = min(due, key=lambda url: max(due[url], now))
@@ -589,6 +593,8 @@ class Links:
     def _due_times(self) -> dict[str, float]:
         """The servers worth dialling, best first, each with the earliest time to do it."""
         lines = self._lines
+        if lines.keys() >= {*self._members, *self._seeds}:
+            return {}
         searching = self.primary is None or self._newest_epoch() > self.epoch
         heard_at = inf if self.primary is None else self.primary.heard_at
         unheard = self._clock.time() > heard_at + LOST_S

@@ -6,11 +6,12 @@ from functools import partial
 from urllib.parse import urlsplit
 
 from draftcell.client.credential import Renewable, check_credential
-from draftcell.client.drafting import LARGEST_COUNT, Pace
+from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Line, Links
 from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, check_request
+from draftcell.client.tree import Tree
 from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.notices import Notice
@@ -89,7 +90,11 @@ class Phone:
         self._network = network
         self._drafter = drafter
         self._credential = credential
-        self._pace = Pace()
+        self._drafting = (
+            partial(Tree, clock, drafter, Pace())
+            if isinstance(drafter, RankedDrafter)
+            else partial(Chain, clock, drafter, Pace())
+        )
         self._ticket = 0
         self._latest: Session | None = None
         self._shown: int | None = None  # the hash of the last request that got tokens. A retry may still call it new.
@@ -124,7 +129,7 @@ class Phone:
         if self._latest is not None and self._latest.tokens:
             self._shown = hash(self._latest.request)
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and hash(request) != self._shown)
-        session = Session(self._clock, self.links, self._drafter, self._pace, *asking, request, listener)
+        session = Session(self._clock, self.links, self._drafting, *asking, request, listener)
         self._latest = session
         try:
             self.links.need(True)

@@ -5,13 +5,11 @@ from collections.abc import Callable
 
 import msgspec
 
-from draftcell.client.drafting import LARGEST_COUNT, Chain, Drafting, Pace
+from draftcell.client.drafting import LARGEST_COUNT, Drafting
 from draftcell.client.errors import ClientError, ContradictionError, RequestError
 from draftcell.client.links import TICK_S, Links
 from draftcell.client.quoting import Quoter
-from draftcell.client.tree import Tree
 from draftcell.client.vouching import Voucher
-from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
 from draftcell.protocol.phone import (
@@ -82,8 +80,7 @@ class Session:
         self,
         clock: Clock,
         links: Links,
-        drafter: Drafter | RankedDrafter,
-        pace: Pace,
+        drafting: Callable[[Links, Request, Callable[[], object]], Drafting],
         quoter: Quoter,
         cell: int,
         next_ticket: Callable[[], int],
@@ -101,11 +98,7 @@ class Session:
         self.over = False
         self.advanced_at = clock.time()
         self.from_cell: int | None = None
-        self.draft: Drafting = (
-            Tree(clock, drafter, pace, links, request, to.drafted)
-            if isinstance(drafter, RankedDrafter)
-            else Chain(clock, drafter, pace, links, request, to.drafted)
-        )
+        self.draft = drafting(links, request, to.drafted)
         self._clock = clock
         self._links = links
         self._listener = to

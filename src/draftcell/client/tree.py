@@ -76,7 +76,8 @@ class Tree(Drafting):
         self._heard(ack)
         order = self._order = ack.order if isinstance(ack.order, TreeOrder) else TreeOrder(*astuple(ack.order))
         self._send_at, self._sent_at, self._ripe = order.send_at or NEVER, 0, False
-        self._rebuild()
+        if self._answers:  # otherwise the root is its only leaf, under any order
+            self._rebuild()
         self._send_if_due(self._acked_at)
         self._draft_on()
 
@@ -90,7 +91,6 @@ class Tree(Drafting):
 
     def _rebuild(self) -> None:
         """Weigh the guesses again, for a new root or a new order."""
-        self._chances = chances(self._order.power, self._order.scale)
         self._worths: dict[Path, float] = {}
         self._leaves: list[tuple[float, Path]] = []  # a heap, from which extended ones drop when they reach the top
         self._unsent: list[tuple[float, Path, int]] = []  # with its worth and code; parents come first
@@ -105,10 +105,10 @@ class Tree(Drafting):
                 heappush(self._leaves, (-worth, path))
             return
         self._steps += 1
-        left, least = worth, -1.0
+        left, least, trusted = worth, -1.0, chances(self._order.power, self._order.scale)
         for token, confidence in guesses:
             code = confidence_code(confidence)
-            part = min(worth * self._chances[code], left)
+            part = min(worth * trusted[code], left)
             if part <= least:
                 break
             left, least, child = left - part, self._order.least, (*path, token)

@@ -28,7 +28,9 @@ class BatchLoop:
         self._lender = lender
         self._cpu = cpu
         self._clock = clock
-        self._lookahead = Lookahead(clock, lambda: runner.batches == 1 or runner.idle and runner.wanted_at > 0, self.catch_up, self._step)
+        self._lookahead = Lookahead(
+            clock, lambda: runner.batches == 1 or (runner.idle and runner.wanted_at > 0), self.catch_up, self._step
+        )
         self._held_until = self._borrowing_until = self._saved_at = 0.0
         self._catching_up = False
 

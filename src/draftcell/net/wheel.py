@@ -1,11 +1,14 @@
 """A punctual clock, for Linux. The event loop's timers are a millisecond late, and a turn passes through several."""
 
 import ctypes
+import operator
 import os
 import time
 from collections.abc import Callable
 from heapq import heappop, heappush
 from struct import Struct
+
+import msgspec
 
 from draftcell.net.clock import RealClock
 
@@ -14,13 +17,11 @@ NANOSECONDS = 10**9
 
 _libc = ctypes.PyDLL(None, use_errno=True)
 _setting = Struct("4l").pack  # an itimerspec: the period, and then the first expiry
+_callback = operator.attrgetter("callback")
 
 
-class Entry:
-    __slots__ = ("callback",)
-
-    def __init__(self, callback: Callable[[], object]) -> None:
-        self.callback: Callable[[], object] | None = callback
+class Entry(msgspec.Struct, eq=False):
+    callback: Callable[[], object] | None
 
     def cancel(self) -> None:
         self.callback = None
@@ -74,10 +75,11 @@ class Wheel(RealClock):
         for entry in due:
             if entry.callback is not None:
                 try:
-                    self.run_timer(entry.call)
+                    # Any other way to run a timer may cancel it first.
+                    entry.callback() if self.run_timer is operator.call else self.run_timer(entry.call)
                 except Exception as error:  # as in the loop itself, one timer's fault must not stop the others
                     self._loop.call_exception_handler({"message": "a timer failed", "exception": error})
-        while order and not any(entry.callback for entry in self._slots[order[0]]):
+        while order and not any(map(_callback, self._slots[order[0]])):
             del self._slots[heappop(order)]  # no wake-up for timers that were cancelled
         self._turning = False
         self._arm()

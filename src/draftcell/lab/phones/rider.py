@@ -110,7 +110,10 @@ class Rider(Listener):
 
     def acked(self, position: int, tokens: list[int]) -> None:
         epoch, fresh = (self.phone.links.epoch, self.phone.fresh) if self.phone else (0, False)
-        self._note("ack", session=self._session, position=position, tokens=tokens, epoch=epoch, fresh=fresh)
+        now, phone, session = self._clock.time(), self._spec.phone, self._session
+        self._record(
+            now, "ack", phone=phone, session=session, position=position, tokens=tokens, epoch=epoch, fresh=fresh
+        )
 
     def ended(self, error: ClientError | None) -> None:
         pause_s = draw(self._spec.group.think_s, self._rng)

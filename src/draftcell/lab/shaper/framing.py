@@ -8,6 +8,8 @@ TLS_HANDSHAKE = 0x16
 # A longer message goes on in pieces. They are whole packets, so it costs the same, and no message has to fit in memory.
 PIECE_BYTES = 46 * PACKET_BYTES
 
+Bytes = bytes | bytearray
+
 
 class Framer:
     """A stream is either TLS records, or an HTTP head and then WebSocket frames."""
@@ -17,7 +19,12 @@ class Framer:
     def __init__(self) -> None:
         self._buffer = bytearray()
         self._left_bytes = 0  # of the current message; 0 until its length is known
-        self._measure: Callable[[bytearray], int] = self._opening
+        self._measure: Callable[[Bytes], int] = self._opening
+
+    def is_one(self, data: bytes) -> bool:
+        """It is exactly the next message, as most reads are, and so need not be fed."""
+        between = not (self._buffer or self._left_bytes) and self._measure in (_frame_bytes, _record_bytes)
+        return between and self._measure(data) == len(data) <= PIECE_BYTES
 
     def feed(self, data: bytes) -> None:
         self._buffer += data
@@ -37,7 +44,7 @@ class Framer:
         del buffer[:size_bytes]
         return message
 
-    def _opening(self, buffer: bytearray) -> int:
+    def _opening(self, buffer: Bytes) -> int:
         if buffer[0] == TLS_HANDSHAKE:
             self._measure = _record_bytes
             return _record_bytes(buffer)
@@ -48,11 +55,11 @@ class Framer:
         return end + 4
 
 
-def _record_bytes(buffer: bytearray) -> int:
+def _record_bytes(buffer: Bytes) -> int:
     return 5 + int.from_bytes(buffer[3:5]) if len(buffer) >= 5 else 0
 
 
-def _frame_bytes(buffer: bytearray) -> int:
+def _frame_bytes(buffer: Bytes) -> int:
     if len(buffer) < 2:
         return 0
     mask_bytes, length = 4 * (buffer[1] >> 7), buffer[1] & 0x7F

@@ -102,7 +102,9 @@ class PhoneEnd(_End):
         self._deadline = asyncio.get_running_loop().call_later(HELLO_WITHIN_S, self.cut)
 
     def data_received(self, data: bytes) -> None:
-        if self._joined:
+        if self._joined and self.held_bytes < MOST_HELD_BYTES and not self.blocked and self._framer.is_one(data):
+            self._send_up(data)
+        elif self._joined:
             self._framer.feed(data)
             self.pump()
         elif self._dialling is None:
@@ -112,9 +114,12 @@ class PhoneEnd(_End):
 
     def pump(self) -> None:
         while self.held_bytes < MOST_HELD_BYTES and (message := self._framer.take()):
-            self.held_bytes += len(message) + BOOKKEEPING_BYTES
-            self.pipe.up(len(message), partial(self.arrive, message))
+            self._send_up(message)
         super().pump()
+
+    def _send_up(self, message: bytes | bytearray) -> None:
+        self.held_bytes += len(message) + BOOKKEEPING_BYTES
+        self.pipe.up(len(message), partial(self.arrive, message))
 
     def silence(self, on: bool) -> None:
         """Neither end is told. What they send meanwhile arrives at the end, unless the link has been `stranded`."""

@@ -80,7 +80,7 @@ class _Sender:
 
     def __init__(self, share: int, pipe: Pipe) -> None:
         self.share = share
-        self.pipes = deque((pipe,))
+        self.pipes = [pipe]
         self.part = 1.0  # of its channel, for the packet on the air
         self.end = 0.0  # a time, or without a share a mark on the meter
         self.turn = 0  # names its one live entry in the heaps
@@ -220,7 +220,7 @@ class Uplink:
             del self._senders[phone]
 
     def _packet_sent(self, sender: _Sender) -> None:
-        pipe = sender.pipes.popleft()
+        pipe = sender.pipes.pop(0)
         pipe.sent_bytes += PACKET_BYTES
         if pipe.sent_bytes >= pipe.queue[0][0]:
             pipe.sent_bytes = 0

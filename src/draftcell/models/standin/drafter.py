@@ -2,11 +2,13 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from hashlib import sha256
+from struct import Struct
 
-from draftcell.models.standin.hashed import TOKENIZER, VOCABULARY, advance, first_state, next_state, next_token
+from draftcell.models.standin.hashed import TOKENIZER, VOCABULARY, advance, first_state, new_hash, next_state
 from draftcell.ports import Clock, Timer
 from draftcell.protocol.phone import Request
+
+_first_word = Struct("<Q").unpack_from
 
 
 class PacedDrafter(ABC):
@@ -73,10 +75,10 @@ class HashDrafter(PacedDrafter):
         self._final = len(tokens), self._state
 
     def _token(self, position: int) -> int:
-        state = self._state
-        token = next_token(state)
-        luck = int.from_bytes(sha256(self._salt + state).digest()[:8], "little")
-        if luck >= self.agreement * 2.0**64:
+        state, hashing = self._state, new_hash()
+        hashing.update(self._salt + state)
+        token: int = _first_word(state)[0] % VOCABULARY
+        if (luck := _first_word(hashing.digest())[0]) >= self.agreement * 2.0**64:
             token = (token + 1 + luck % (VOCABULARY - 1)) % VOCABULARY
         self._state = next_state(state, token)
         return token

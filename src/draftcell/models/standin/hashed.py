@@ -23,7 +23,7 @@ TOKENIZER = Words.tokenizer
 CACHED_SESSIONS = 8192
 NOT_YET = Finish.NOT_YET
 
-_new_hash = sha256().copy  # a third quicker than making one
+new_hash = sha256().copy  # a third quicker than making one
 _first_bytes, _with_token = Struct("<Q").unpack_from, Struct("<32sI").pack
 
 
@@ -37,7 +37,7 @@ def next_token(state: bytes) -> int:
 
 
 def next_state(state: bytes, token: int) -> bytes:
-    hashing = _new_hash()
+    hashing = new_hash()
     hashing.update(_with_token(state, token))
     return hashing.digest()
 
