@@ -33,7 +33,7 @@ class Acks:
         if session is not None and seat.connection is not None:
             if (throttle := seat.connection.throttle) is not None and throttle.account.owed_s(now) > UNORDERED_S:
                 order = NO_DRAFT  # so a phone that knows nothing of shares keeps to its own
-            if order.send_at:
+            if self._uploads.padded and order.send_at:
                 self._uploads.allowed(seat.number, order.send_max, now)
             tokens = session.tokens[position:].tolist()
             self._outbox.add_message(seat.connection, Ack(seat.ticket, position, tokens, session.finish, at, order))

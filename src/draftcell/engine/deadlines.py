@@ -6,13 +6,15 @@ is as much shorter as the cell's policy finds cheap, and eases by as much prefil
 A batch cannot be cut short, so both questions are put before it starts: who is due, and how long may it take?
 """
 
-from collections.abc import Callable, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Sequence
+from math import ceil
 
 import numpy as np
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
-from draftcell.control.estimates.crowd import Flags, Floats, Ints
+from draftcell.control.estimates.crowd import Flags, Floats, Ints, one_by_one
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 
 
@@ -22,17 +24,16 @@ def due(left_s: Floats, slots: int, checks_s: float, chunk_s: float = 0.0, backl
     `left_s` runs from the batch's start to each deadline, in rising order. Each batch has so many slots and takes
     `checks_s`, and also a chunk of prefill while the backlog lasts.
     """
-    if spare_s(left_s, slots, checks_s + chunk_s) > checks_s + chunk_s:
+    if spare_s(one_by_one(left_s), slots, checks_s + chunk_s) > checks_s + chunk_s:
         return 0  # all could sit this batch out, as is usual
     batches = np.maximum(left_s / (checks_s + chunk_s), (left_s - backlog_s) / checks_s)
     later = slots * np.maximum(np.floor(batches) - 1, 0)
     return min(int((np.arange(1, len(left_s) + 1) - later).max(initial=0)), slots)
 
 
-def spare_s(left_s: Floats, slots: int, checks_s: float) -> float:
+def spare_s(left_s: Sequence[float], slots: int, checks_s: float) -> float:
     """How much longer than `checks_s` this batch may take, if it and those after it serve the earliest."""
-    firsts_s: list[float] = left_s[::slots].tolist()
-    return min([first_s - checks_s * batches for batches, first_s in enumerate(firsts_s, 1)], default=np.inf)
+    return min([first_s - checks_s * batches for batches, first_s in enumerate(left_s[::slots], 1)], default=np.inf)
 
 
 class Deadlines:
@@ -58,10 +59,9 @@ class Deadlines:
         if excused_s:
             self._excused_s[seat] = excused_s
 
-    def served(self, seats: list[int]) -> None:
-        if self._eager:
-            self._eager.difference_update(seats)
-        for seat in seats if self._excused_s else ():
+    def served(self, seats: Iterable[int]) -> None:
+        for seat in seats if self._eager or self._excused_s else ():
+            self._eager.discard(seat)
             self._excused_s.pop(seat, None)
 
     def counted_s(self, now: float) -> Floats:
@@ -103,30 +103,35 @@ class Line:
     def __init__(self, cells: Sequence[tuple[Ints, Floats]], delay_s: float, running: int) -> None:
         self._seats, self._running = [seats for seats, _ in cells], running
         left_s = cells[0][1] if len(cells) == 1 else np.hstack([np.zeros((3, 0)), *(left_s for _, left_s in cells)])
-        self._wanted_s, self._paced_s, self._promised_s = left_s - delay_s
+        self._left_s = left_s - delay_s
+        self._wanted_s, self._paced_s, self._promised_s = np.sort(self._left_s)
 
     def due(self, slots: int, checks_s: float, chunk_s: float, backlog_s: float, urgent: bool = False) -> list[Ints]:
         """Each cell's seats. If there are too few slots for all that want them, the promise comes before the pace.
 
         A turn that sits this batch out also waits for its prefill. Only `urgent` prefill may spend its reserve.
         """
-        if not (count := due(np.sort(self._wanted_s), slots, checks_s, chunk_s, backlog_s)):
+        if not (count := due(self._wanted_s, slots, checks_s, chunk_s, backlog_s)):
             return [seats[:0] for seats in self._seats]
-        places = self._wanted_s.argsort()[:count]
+        places = self._left_s[0].argsort()[:count]
         if count == slots:
-            order, prefill_s = self._promised_s.argsort(), 0.0 if urgent else min(backlog_s, chunk_s)
-            must = order[: due(self._promised_s[order], slots, checks_s, chunk_s, prefill_s)]
+            order, prefill_s = self._left_s[2].argsort(), 0.0 if urgent else min(backlog_s, chunk_s)
+            must = order[: due(self._promised_s, slots, checks_s, chunk_s, prefill_s)]
             places = np.concatenate([must, np.setdiff1d(places, must, assume_unique=True)])[:slots]
+        if len(self._seats) == 1:
+            return [self._seats[0][places]]
         cells = np.repeat(np.arange(len(self._seats)), list(map(len, self._seats)))[places]
         return [np.concatenate(self._seats)[places[cells == cell]] for cell in range(len(self._seats))]
 
     def behind(self, slots: int) -> bool:
         """More want their turns at once than a batch holds, as after a failover. Each then waits for all the others."""
-        return int(np.count_nonzero(self._wanted_s < 0)) > slots
+        return bisect_left(one_by_one(self._wanted_s), 0) > slots
 
     def spare_s(self, slots: int, checks_s: float, paced: bool, late_s: float = 0.0) -> float:
         """Within the pace, or else within the longest wait. The sessions of this batch leave it `late_s` at least."""
-        left_s = np.sort(self._paced_s if paced else self._promised_s)
-        left_s[:slots] = np.maximum(left_s[:slots], checks_s + late_s)
-        left_s = np.concatenate([left_s, left_s[-1:].repeat(self._running)])
-        return spare_s(left_s, slots, checks_s)
+        left_s = one_by_one(self._paced_s if paced else self._promised_s)
+        firsts_s = [*left_s[::slots]]
+        firsts_s += [*left_s[-1:]] * (ceil((len(left_s) + self._running) / slots) - len(firsts_s))
+        for place in range(1 if len(left_s) > slots else len(firsts_s)):
+            firsts_s[place] = max(firsts_s[place], checks_s + late_s)
+        return spare_s(firsts_s, 1, checks_s)

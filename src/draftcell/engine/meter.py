@@ -136,9 +136,9 @@ class CellMeter:
         """The batch is saved, and its acks have gone out. Returns how long the save held them."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
         noted_s, phones, waits, firsts = self._noted_s, self.phones, [], []
-        tokens = drafts = drafted = accepted = 0
+        tokens = drafts = drafted = 0
         for outcome in outcomes:
-            seat, checked, gained = outcome.seat, outcome.checked, outcome.gained
+            seat, checked = outcome.seat, outcome.checked
             since = served_at[seat]
             served_at[seat] = now
             waits.append(wait_s := now - since)
@@ -148,15 +148,14 @@ class CellMeter:
             if since == asked_at[seat]:
                 firsts.append(max(wait_s, self.asks.answered(phones[seat], now)))
             length[seat] += (checked - length[seat]) * LENGTH_FADE
-            tokens += gained
+            tokens += outcome.gained
             if checked:
                 drafts += 1
                 drafted += checked
-                accepted += gained - 1
         self.tokens += tokens
         self.drafts += drafts
         self.drafted += drafted
-        self.accepted += accepted
+        self.accepted += tokens - len(outcomes)
         if (save_s := now - committed_at) > ANSWER_S:  # the phones may have been served by a successor meanwhile
             self._doubtful.append((now, (waits, firsts, save_s)))
         else:

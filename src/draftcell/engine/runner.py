@@ -98,7 +98,7 @@ class BatchRunner:
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
         """`reserved` is the cache that was set aside for what the batch yields."""
         drafted = sum([len(job.draft) for job in jobs])
-        prefilled = sum(job.prefill for job in jobs) if self._prefill.needed else 0
+        prefilled = sum([job.prefill for job in jobs]) if self._prefill.needed else 0
 
         def done(verified: Verified) -> None:
             self.batches -= 1

@@ -14,7 +14,8 @@ from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.seating.account import Accounts
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.seat import READY, STAFF_AHEAD_S, Seat
+from draftcell.engine.seating.seat import STAFF_AHEAD_S, Seat
+from draftcell.engine.seating.seat import Turn as Turn
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
@@ -25,8 +26,6 @@ from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.erasures import ID_BYTES, unpack
 from draftcell.sessions.table import Session
-
-Turn = tuple[Seat, Job]
 
 
 def _admit(ticket: int, session: Session, cached: int) -> Admit:
@@ -174,7 +173,7 @@ class CellScheduler:
             space.tokens -= len(turns) + sum([len(job.draft) for _, job in turns])
             space.keys.update([job.session for _, job in turns])
             return turns
-        if unfit := [turn for turn in turns if not placement.check(turn[0].number, turn[1], space)]:
+        if unfit := placement.check(turns, space):
             self._give_back(space.now, unfit)
             turns = [(seat, job) for seat, job in turns if seat.job is job]
         return turns
@@ -185,12 +184,11 @@ class CellScheduler:
         for number, length in self.controller.pick(now, room):
             seat = by_number[number]
             session = seat.session
-            if session is None:
+            if session is None or not seat.running or seat.job is not None:
                 raise BrokenPromiseError("the controller picked a seat that cannot have a turn")
             request, position = session.head.request, len(session.tokens)
             draft, parents = drafts[number].best(length, request.max_tokens - position - 1)
-            job = Job(session.id, request, session.tokens, position, draft, parents)
-            seat.verify(job)
+            seat.job = job = Job(session.id, request, session.tokens, position, draft, parents)
             turns.append((seat, job))
         return turns
 
@@ -215,7 +213,7 @@ class CellScheduler:
                 raise BrokenPromiseError(f"position {job.position} of session {session.id.hex()} is already committed")
             if session.engine != engine:
                 raise BrokenPromiseError(f"session {session.id.hex()} was checked by another engine than its own")
-            session.tokens.extend(tokens)
+            session.tokens.fromlist(tokens)
             session.finish, session.touched = verdict.finish, clock
             add_piece(session.piece(job.position))
             held = drafts[seat.number]
@@ -223,12 +221,11 @@ class CellScheduler:
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
             outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), held.steps, remaining))
             gained.append(seat)
+            seat.job = None
             if verdict.finish:
                 finished.append((seat, session))
-            else:
-                seat.settle()
         if outcomes:
-            self.deadlines.served([seat.number for seat in gained])
+            self.deadlines.served(seat.number for seat in gained)
             saved = self.controller.estimates.links.saved
             self.outbox.when_saved(lambda: saved(self.meter.acknowledged(now, outcomes)))
             self._acks.gained(gained, self.controller.verified(now, outcomes), now)
@@ -277,7 +274,7 @@ class CellScheduler:
     def _reject_if_hopeless(self, seat: Seat, job: Job, now: float) -> None:
         """A verifier that cannot get past one request must not be given it for ever."""
         connection, session = seat.connection, seat.session
-        waiting = seat.state is READY and session is not None and session.id == job.session
+        waiting = seat.running and seat.job is None and session is not None and session.id == job.session
         if not (waiting and session and connection and (reason := self.verifier.objection(job.request))):
             return
         if not self.placement.pass_on(seat.number):
@@ -293,6 +290,6 @@ class CellScheduler:
     def _give_back(self, now: float, turns: list[Turn]) -> None:
         seats = [seat for seat, job in turns if seat.job is job]
         for seat in seats:
-            seat.settle()
+            seat.job = None
         if seats:
             self.controller.returned([seat.number for seat in seats], now)

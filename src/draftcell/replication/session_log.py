@@ -57,7 +57,7 @@ class SessionLog:
         self._unsynced_since: deque[float] = deque()
         self._logged: dict[bytes, Head] = {}  # sessions that the logs hold, from these heads on
         self._to_rewrite: dict[bytes, None] | None = None  # of those: the ones that an older log is still needed for
-        self._logged_texts: set[str] = set()
+        self._logged_texts: dict[str, str] = {}  # with their digests
         self._purge = False  # the log holds text that has to go
         self._scrub = False  # the older logs do
         self._scrub_write = 0  # the last that deleted such logs
@@ -232,9 +232,10 @@ class SessionLog:
             return None
         self._logged[session.id] = session.head
         whole = session.piece(0)
-        whole.head, blocks = texts.split(session.head)
-        new_texts |= {name: text for name, text in blocks.items() if name not in self._logged_texts}
-        self._logged_texts.update(blocks)
+        whole.head, blocks = texts.split(session.head, self._logged_texts)
+        for name, text in blocks.items():
+            if text not in self._logged_texts:
+                new_texts[name], self._logged_texts[text] = text, name
         return whole
 
     def _compaction_due(self) -> bool:
@@ -247,7 +248,7 @@ class SessionLog:
         long = self._log_bytes > max(SHORTEST_LOG_BYTES, LOG_GROWTH * self._rewritten_bytes)
         if rotate := (long or self._purge) and self._to_rewrite is None:
             self._logged = {name: head for name, head in self._logged.items() if name in table.sessions}
-            self._to_rewrite, self._logged_texts = dict.fromkeys(self._logged), set()
+            self._to_rewrite, self._logged_texts = dict.fromkeys(self._logged), {}
             self._scrub, self._purge = self._purge, False
             self._log_bytes = self._rewritten_bytes = 0
         resting, room_bytes = self._archive_resting(room_bytes)

@@ -10,10 +10,7 @@ from zlib import crc32
 
 EMPTY = 0  # the hash of no tokens
 
-
-def hash_of(tokens: "array[int] | bytes", before: int = EMPTY) -> int:
-    """The hash of a text that ends with these tokens, if `before` is that of the rest."""
-    return crc32(tokens, before)
+hash_of = crc32  # of a text, from its last tokens and the hash of any before them
 
 
 def hash_at(tokens: "array[int]", position: int) -> int:

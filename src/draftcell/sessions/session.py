@@ -56,8 +56,8 @@ class Session(Struct, weakref=True):
         else:
             head, before = None, before if position == start else self.hash_at(start)
             self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
-        marks = self.rank, self.named, self.origin, self.engine
-        return Piece(self.id, self.touched, start, tokens, self.finish, head, before, *marks)
+        rank, named, origin = self.rank, self.named, self.origin
+        return Piece(self.id, self.touched, start, tokens, self.finish, head, before, rank, named, origin, self.engine)
 
     def begins_with(self, length: int, text_hash: int | None) -> bool:
         """Whether that is the start of this reply. A phone that gives no hash is taken at its word."""

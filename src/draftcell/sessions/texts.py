@@ -1,7 +1,7 @@
 """Blocks of prefix that many sessions share. A stored head names them by digest, and a file holds each one once."""
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -21,14 +21,14 @@ def by_digest(request: Request) -> tuple[str, ...]:
     return request.blocks if request.prefix and len(request.prompt) >= LEAST_PROMPT_CHARS else request.prefix
 
 
-def split(head: Head) -> tuple[Head, dict[str, str]]:
-    """The head with digests for its blocks, and the text of each digest."""
+def split(head: Head, known: Mapping[str, str] = {}) -> tuple[Head, dict[str, str]]:
+    """The head with digests for its blocks, and the text of each digest. Some texts' digests may be `known`."""
     request = head.request
     if not request.prefix:
         return head, {}
     blocks = by_digest(request)
     with_prompt = len(blocks) > len(request.prefix)  # no block is empty, so an empty digest marks the case
-    digests = tuple(map(digest, blocks))
+    digests = tuple([known.get(block) or digest(block) for block in blocks])
     stored = replace(request, prefix=(*digests, ""), prompt="") if with_prompt else replace(request, prefix=digests)
     return replace(head, request=stored), dict(zip(digests, blocks, strict=True))
 

@@ -58,7 +58,7 @@ class Uploads:
     def __init__(self, uplink: Uplink, estimates: Estimates, reserves: Reserves) -> None:
         self.pending: dict[int, Upload] = {}
         self.asking = np.zeros(MAX_SEATS, dtype=bool)  # a long request is on its way
-        self._uplink = uplink
+        self.padded = uplink.padded
         self._estimates = estimates
         self._reserves = reserves
         self._token_s = float(uplink.draft_airtime_s(np.ones(1, np.int64))[0])
@@ -77,7 +77,7 @@ class Uploads:
     def may_order(self, seat: int, now: float) -> bool:
         if seat in self.pending or now < self._probe_at[seat]:
             return False
-        if self._can_rescue or self._estimates.timed[seat] or not self._uplink.padded:
+        if self._can_rescue or self._estimates.timed[seat] or not self.padded:
             return True
         return bool(self._token_s < SEAT_KEPT_S * FLOOR * self._estimates.least_channel[seat])
 
@@ -93,7 +93,7 @@ class Uploads:
 
     def allowed(self, seat: int, tokens: int, now: float) -> None:
         """An order lets the phone send so many. Its share may shrink meanwhile, so even a quick draft counts."""
-        if self._uplink.padded:
+        if self.padded:
             self._largest[seat].allow(min(tokens, MAX_DRAFT_TOKENS), now)
 
     def excused_s(self, seat: int) -> float:
@@ -102,7 +102,7 @@ class Uploads:
     def heard(self, seat: int, now: float, tokens: int = 0, stamp: int | None = None) -> None:
         """Any message came. One without tokens, long after an order, shows that no draft was sent ahead of it."""
         self._heard_at[seat] = now
-        if stamp is not None and self._uplink.padded:
+        if stamp is not None and self.padded:
             self._largest[seat].heard(stamp, now)
         if (upload := self.pending.get(seat)) is None:
             return
@@ -121,7 +121,7 @@ class Uploads:
         upload.tokens -= tokens
         if upload.tokens <= 0:
             del self.pending[seat]
-            if self._uplink.padded and not self._estimates.timed[seat]:
+            if self.padded and not self._estimates.timed[seat]:
                 self._probe_at[seat] = now + REPLANNED_S
 
     def review(self, now: float, shares: Floats, seats: Ints, active: Flags) -> Floats:

@@ -4,11 +4,9 @@ A bid changes only when a draft or a verdict comes. In between it is the higher 
 batch is picked with a few array operations however many phones wait.
 """
 
-from math import inf
-
 import numpy as np
 
-from draftcell.control.estimates.crowd import Floats, one_by_one
+from draftcell.control.estimates.crowd import Floats, Ints, one_by_one
 from draftcell.protocol.limits import MAX_SEATS
 
 RAMP = 2.0  # tokens a second
@@ -35,10 +33,9 @@ class Auction:
         """Outbid all others from that time on, whatever it bids until then."""
         self._sure_at[seat] = min(self._sure_at.get(seat, when), when)
 
-    def withdraw(self, seats: list[int]) -> None:
-        for seat in seats:
-            self._levels[seat] = self._ramps[seat] = -inf
-        for seat in self._sure_at.keys() & seats:
+    def withdraw(self, seats: Ints) -> None:
+        self._level[seats] = self._ramp[seats] = -np.inf
+        for seat in self._sure_at.keys() & seats.tolist() if self._sure_at else ():
             del self._sure_at[seat]
 
     def bids(self, now: float, price: float) -> Floats:

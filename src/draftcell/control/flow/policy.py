@@ -60,7 +60,7 @@ class Flow(Controller):
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
-        self._auction.withdraw([seat])
+        self._auction.withdraw(np.array([seat]))
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self._news = self._news or not self._timed[seat]
@@ -137,7 +137,7 @@ class Flow(Controller):
         return self._taken(now, seats)
 
     def _taken(self, now: float, seats: Ints) -> tuple[Ints, Ints]:
-        self._auction.withdraw(seats.tolist())
+        self._auction.withdraw(seats)
         self._picked[seats] = now, self.market.batches
         return seats, np.minimum(self.held[seats], self._useful[seats])
 

@@ -18,7 +18,8 @@ from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
-from draftcell.models.base import NO_LIMIT, Job
+from draftcell.engine.seating.seat import Turn
+from draftcell.models.base import NO_LIMIT
 from draftcell.pool.forecast import hosting, turn_s
 from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
@@ -105,7 +106,8 @@ class Placement:
         self.passed_on[seat] = self.foreign[seat] or self._objectors.get(seat) == {HERE}
 
     def needed_engines(self) -> set[int]:
-        return set(np.unique(self.engines).tolist()) - {NOBODY}
+        foreign = self.engines[self.foreign].tolist()
+        return {*foreign, self.prefill.engine} if np.count_nonzero(self.engines) > len(foreign) else set(foreign)
 
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
@@ -243,7 +245,8 @@ class Placement:
                 if seat in done or text.rank > Rank.NEW or (text.own_missing() <= most and not text.shared_missing()):
                     self.bring_home(seat)
                     most -= self._with_check.get(seat, 0)
-        return None if (ready := self.ready & ~self.passed_on).all() else ready
+        ready = self.ready & ~self.passed_on
+        return None if np.count_nonzero(ready) == MAX_SEATS else ready
 
     def may_grow(self) -> Flags | None:
         """None unless the cache is so full that only the replies that are near their end may run ahead."""
@@ -253,13 +256,15 @@ class Placement:
         growing[[seat for seat, text in self.texts.items() if text.longest - len(text.tokens) <= most]] = True
         return growing
 
-    def check(self, seat: int, job: Job, space: Space) -> bool:
-        """Put a turn in a batch at home. False if it does not fit, or if its text has been dropped."""
-        fits = self.prefill.cache.check(self.texts[seat], job, self._with_check.pop(seat, 0), space)
-        if not fits:
-            self.bring_home(seat)
-            self._helpers.changed |= not self.ready[seat]  # another verifier may have it warm
-        return fits
+    def check(self, turns: list[Turn], space: Space) -> list[Turn]:
+        """Put turns in a batch at home. Returns those that do not fit, or whose texts have been dropped."""
+        check, texts, lacking, unfit = self.prefill.cache.check, self.texts, self._with_check, []
+        for seat, job in turns:
+            if not check(texts[seat.number], job, lacking.pop(seat.number, 0), space):
+                self.bring_home(seat.number)
+                self._helpers.changed |= not self.ready[seat.number]  # another verifier may have it warm
+                unfit.append((seat, job))
+        return unfit
 
     def _allowance(self, seat: int, most: int) -> float:
         """For its next check to prefill."""

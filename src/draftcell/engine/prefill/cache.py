@@ -17,7 +17,7 @@ MOST_PREFIXES = 64  # that are reported
 UNUSED_KEPT_S = 300.0  # a shared part waits this long for its next request, and a session's text for its phone
 
 
-@dataclass
+@dataclass(slots=True)
 class Space:
     """What is left of the batch that is being planned."""
 
@@ -128,21 +128,21 @@ class Cache:
         if not space.slots or entry.key in space.keys:
             return False
         self._follow(text)
-        length = entry.tokens + job.position
-        lacking, yields = length - entry.held, len(job.draft) + 1
-        if lacking < 0:
-            lacking = 0
-        if lacking > most_prefill or lacking + yields > space.tokens:
+        length, yields = entry.tokens + job.position, len(job.draft) + 1
+        lacking = length - entry.held if length > entry.held else 0
+        if lacking > most_prefill or (tokens := lacking + yields) > space.tokens:
             return False
-        roomy = entry.held and self.held + self._reserved + lacking + yields <= self.limit
-        if text.shared_missing() or not (roomy or self._make_room(lacking + yields, entry, text, Rank.URGENT, space)):
+        roomy = entry.held and self.held + self._reserved + tokens <= self.limit
+        if text.shared_missing() or not (roomy or self._make_room(tokens, entry, text, Rank.URGENT, space)):
             return False
         job.request, job.cached, job.prefill = text.request, length - lacking, lacking
-        self.held += length - entry.held
+        if length != entry.held:
+            self.held, entry.held = self.held + length - entry.held, length
         self._reserved += yields
-        entry.held, entry.job, entry.awaited, text.checked_at = length, job, False, space.now
-        space.reserved += yields
-        return space.add(job)
+        entry.job, entry.awaited, text.checked_at = job, False, space.now
+        space.keys.add(entry.key)
+        space.slots, space.tokens, space.reserved = space.slots - 1, space.tokens - tokens, space.reserved + yields
+        return True
 
     def prefill(self, text: CachedText, most: int, space: Space) -> list[Job]:
         """Put up to `most` of the tokens that a text lacks in the batch, in order."""
@@ -170,13 +170,13 @@ class Cache:
         return jobs
 
     def verified(self, jobs: list[Job], verdicts: list[Verdict], reserved: int) -> None:
-        entries = self._entries
-        self._reserved -= reserved
+        entries, held = self._entries, self.held
         for job, verdict in zip(jobs, verdicts, strict=True):
             if (entry := entries.get(job.session)) is not None and entry.job is job:
-                entry.held += len(verdict.tokens)
+                entry.held += (gained := len(verdict.tokens))
                 entry.checked, entry.yielded, entry.job = job.position, verdict.tokens, None
-                self.held += len(verdict.tokens)
+                held += gained
+        self.held, self._reserved = held, self._reserved - reserved
 
     def _follow(self, text: CachedText) -> None:
         """Holders share a session's entry, and a length cannot say that theirs is the reply which it was made from."""

@@ -1,8 +1,8 @@
 """One phone's place in a cell, and every change of its state.
 
 A seat is kept for a phone, which attaches a session to it. Once the phone's share is in force the session starts, and
-then goes back and forth between waiting for a batch and being in one. A phone that leaves, falls silent or asks for
-another session is detached first, from whatever state.
+has a job whenever it is in a batch. A phone that leaves, falls silent or asks for another session is detached first,
+from whatever state.
 """
 
 from dataclasses import dataclass
@@ -21,17 +21,15 @@ STAFF_AHEAD_S = 600.0  # their new sessions stand in line as if they had come so
 class State(IntEnum):
     KEPT = auto()  # no connection is attached
     STARTING = auto()  # its session has not been admitted yet
-    READY = auto()  # for its next turn
-    VERIFYING = auto()  # in a batch, here or on a lender
+    RUNNING = auto()  # the controller is giving it turns
     FINISHED = auto()  # the reply has ended, but its last ack may be lost
 
 
-KEPT, STARTING, READY, VERIFYING, FINISHED = State
+KEPT, STARTING, RUNNING, FINISHED = State
 NEXT = {
     KEPT: (KEPT, STARTING),
-    STARTING: (KEPT, READY, FINISHED),
-    READY: (VERIFYING, KEPT, READY, FINISHED),  # the last two if another copy turns out to be longer
-    VERIFYING: (READY, KEPT, FINISHED),
+    STARTING: (KEPT, RUNNING, FINISHED),
+    RUNNING: (KEPT, RUNNING, FINISHED),  # it starts again if another copy turns out to be longer
     FINISHED: (KEPT,),
 }
 
@@ -44,8 +42,8 @@ class Seat:
     phone: str
     until: float  # by the serving clock
     state: State = KEPT
-    running: bool = False  # the controller is giving it turns
-    job: Job | None = None
+    running: bool = False
+    job: Job | None = None  # in a batch, here or on a lender
     share_serial: int = 0  # the message to the shaper that gave it a share
     session: Session | None = None
     connection: PhoneConnection | None = None
@@ -59,7 +57,6 @@ class Seat:
     ticket: int = 0
     sent: int = 0  # the position up to which acks have been written for this ticket
     gather_until: float = 0.0  # before this, an ack with no order waits for more tokens
-    _next: tuple[State, ...] = NEXT[KEPT]
 
     @property
     def interrupted(self) -> bool:
@@ -77,21 +74,18 @@ class Seat:
         self.connection, self.session, self.lost_at = connection, session, None
         self.ticket, self.sent, self.from_cell, self.until = resume.ticket, resume.position, resume.from_cell, until
 
-    def verify(self, job: Job) -> None:
-        self._move(VERIFYING, job)
-
-    def settle(self, finished: bool = False) -> None:
-        """Its session has started, or its turn is over or has been given back."""
-        self._move(FINISHED if finished else READY)
+    def settle(self, finished: bool) -> None:
+        """Its session has started, or ended."""
+        self._move(FINISHED if finished else RUNNING)
 
     def detach(self) -> None:
         self._move(KEPT)
         self.connection = self.from_cell = None
 
-    def _move(self, state: State, job: Job | None = None) -> None:
-        if state not in self._next:
+    def _move(self, state: State) -> None:
+        if state not in NEXT[self.state]:
             raise BrokenPromiseError(f"the seat of {self.phone} cannot go from {self.state.name} to {state.name}")
-        self.state = state
-        self.job = job
-        self.running = state is READY or state is VERIFYING
-        self._next = NEXT[state]
+        self.state, self.running, self.job = state, state is RUNNING, None
+
+
+Turn = tuple[Seat, Job]
