@@ -32,12 +32,9 @@ class ControlListener:
         security = self.security
         security.credentials.check_listening(host)
         allows = partial(security.credentials.allows, "peer")
-        try:
-            listener = await websocket.listen(
-                host, self.port, table.accept, tls=security.server_tls, most_bytes=MOST_CONTROL_BYTES, authorized=allows
-            )
-        except (OSError, OverflowError) as error:
-            raise UserError(f"cannot listen on {host}:{self.port}: {error}") from None
+        listener = await websocket.listen(
+            host, self.port, table.accept, tls=security.server_tls, most_bytes=MOST_CONTROL_BYTES, authorized=allows
+        )
         return security.add(listener)
 
     def reload(self, fleet: Fleet) -> None:

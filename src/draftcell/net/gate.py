@@ -6,6 +6,7 @@ import socket
 from itertools import count
 from typing import Any
 
+from draftcell.errors import UserError
 from draftcell.net.pacing import Handshake, PacedLoop
 from draftcell.protocol.limits import HELLO_WITHIN_S, MAX_STRANGERS
 from draftcell.protocol.strangers import Strangers, crowd_of
@@ -18,8 +19,11 @@ ACCEPTS_IN_A_FLOOD = 128
 
 def listening_socket(host: str, port: int, shared: bool = False) -> socket.socket:
     """`::` takes both kinds of address. A name that has both stands for its IPv4 address."""
-    family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM), key=lambda info: info[0])
-    return socket.create_server(address, family=family, reuse_port=shared, dualstack_ipv6=address[0] == "::")
+    try:
+        family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM), key=lambda info: info[0])
+        return socket.create_server(address, family=family, reuse_port=shared, dualstack_ipv6=address[0] == "::")
+    except (OSError, OverflowError) as error:
+        raise UserError(f"cannot listen on {host}:{port}: {error}") from error
 
 
 class Gate(socket.socket):

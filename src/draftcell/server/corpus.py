@@ -1,9 +1,7 @@
 """Keeping a running server's corpus the same as its file."""
 
 import asyncio
-import sys
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -17,6 +15,7 @@ from draftcell.guess.load import corpus_of
 from draftcell.guess.samples import samples
 from draftcell.protocol.admin import Concern
 from draftcell.replication.context import logger
+from draftcell.server.errands import run_errand
 from draftcell.settings import ModelSettings
 
 GLANCE_LINES = 5000
@@ -77,20 +76,5 @@ def _version(path: Path) -> object:
 
 
 async def _index(file: str, model: ModelSettings) -> Ids:
-    arguments, pipe = (
-        ("-P", "-m", "draftcell.server.indexer", msgspec.json.encode(model), file),
-        asyncio.subprocess.PIPE,
-    )
-    try:
-        child = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdout=pipe, stderr=pipe)
-    except OSError as error:
-        raise UserError(f"{file}: cannot start indexing it: {error.strerror}") from None
-    try:
-        output, errors = await child.communicate()
-    finally:
-        with suppress(ProcessLookupError):
-            child.kill()
-    if child.returncode:
-        last = errors.decode(errors="replace").strip().rpartition("\n")[2]
-        raise UserError(last if child.returncode == 2 else f"{file}: indexing it failed: {last or child.returncode}")
+    output = await run_errand("draftcell.server.indexer", msgspec.json.encode(model), file)
     return np.frombuffer(output, np.int32).reshape(-1, COLUMNS)

@@ -6,7 +6,6 @@ import gc
 import secrets
 import signal
 import sys
-from collections.abc import Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -102,8 +101,8 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
         crowding = follow_crowding([phones.pid], list, partial(setattr, node, "crowded"))
         stack.callback(asyncio.create_task(crowding).cancel)
         stack.callback(keeper.follow(site, held.store, reloader.reload).cancel)
-        with listening_on(site.host):  # last, since whoever is told that it serves must find the phones' port open
-            await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))
+        # Last, since whoever is told that it serves must find the phones' port open.
+        await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))
         job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(site.server)}"
         logger.info("%s: %s", launch.name, job)
         tune_interpreter()
@@ -113,8 +112,7 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
 
 async def listen_for_peers(site: Site, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
     security, access = site.security, PeerAccess(site.launch.name, site.security.credentials)
-    with listening_on(site.host):
-        port = await listen(site.host, site.server.peer_port, accept, tls=security.server_tls, authorized=access.allows)
+    port = await listen(site.host, site.server.peer_port, accept, tls=security.server_tls, authorized=access.allows)
     stack.callback(security.add(port).close)
 
 
@@ -125,14 +123,6 @@ def follow_files(site: Site, node: Node, store: Store, phones: Publisher, stack:
     stack.callback(asyncio.create_task(provider.follow()).cancel)
     stack.callback(asyncio.create_task(corpus.start()).cancel)
     return Reloader(site, node, store, phones, corpus)
-
-
-@contextlib.contextmanager
-def listening_on(host: str) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise UserError(f"cannot listen on {host}: {error}") from error
 
 
 async def _take_holdings(

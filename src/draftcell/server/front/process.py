@@ -143,8 +143,6 @@ class PhoneLinks(ServerEnd):
                 )
         except UserError as error:
             problem = str(error)
-        except OSError as error:
-            problem = f"cannot listen on {options.host}: {error}"
         self.tell(OPTIONS, 0, wire.encode(wire.Answer(problem, {name: held.file for name, held in files.items()})))
 
     def _accept(self, link: Link) -> "Phone":

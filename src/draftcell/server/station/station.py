@@ -87,15 +87,13 @@ class Station:
         await process.listen_for_peers(site, partial(Caller, self._peers_of), stack)
         await asyncio.gather(*(life.start() for life in self.lives))
         await asyncio.gather(*(life.open(self._desks) for life in self.lives))
-        with process.listening_on(site.host):  # since the fronts would share it with another station's
-            listening_socket(site.host, site.server.port).close()
+        listening_socket(site.host, site.server.port).close()  # fronts would share a port that is taken
         await asyncio.gather(*(front.listen(self._fleet) for front in self.fronts))
         await asyncio.gather(*(front.publish(self._fleet, texts) for front in self.fronts))
         self._tell_all("published", self.fronts[0].files)
         stack.callback(self.keeper.follow(site, self._store, self.reload).cancel)
-        with process.listening_on(site.host):
-            port_of_admin = admin_port(station_app(self), site.host, site.server.admin_port, site.security)
-            await stack.enter_async_context(port_of_admin)
+        port_of_admin = admin_port(station_app(self), site.host, site.server.admin_port, site.security)
+        await stack.enter_async_context(port_of_admin)
         url = self._fleet.phone_url(site.server)
         logger.info("%s: listening for phones at %s, with %d workers", self._name, url, len(self.lives))
         process.tune_interpreter()
