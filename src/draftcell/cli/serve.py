@@ -12,7 +12,7 @@ from draftcell.net.tls import authorities_hidden
 from draftcell.protocol.workers import MOST_WORKERS
 
 with authorities_hidden():
-    from draftcell.server.site import Launch
+    from draftcell.server.config import Launch
     from draftcell.server.start import run_server
 
 

@@ -18,10 +18,10 @@ from draftcell.records.client import opened
 from draftcell.records.lineage import Lineage, decoded, read_stamp
 from draftcell.records.store import EDITION, LINEAGE, Store, StoreError
 from draftcell.replication.context import logger
+from draftcell.server.config import Config, Launch, check_config
 from draftcell.server.preflight import check_model, check_program
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
-from draftcell.server.site import Launch, Site, check_site
 from draftcell.settings import Fleet
 
 JOIN_EVERY_S = 2.0
@@ -72,9 +72,9 @@ class Keeper:
         self._problem = "its secret does not open the store's" if locked else "nobody has run `draftcell apply` since"
         return False
 
-    def follow(self, site: Site, store: Store, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
+    def follow(self, config: Config, store: Store, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
         """Call once the start is over, and so the folder is known to be this fleet's."""
-        self._site, self._store, self._reload, self._problem, self.running = site, store, reload, "", True
+        self._config, self._store, self._reload, self._problem, self.running = config, store, reload, "", True
         return asyncio.create_task(self._follow())
 
     async def _follow(self) -> None:
@@ -100,7 +100,7 @@ class Keeper:
         if order == "restart":
             await check_program()
             file = FleetFile(self._file.path)
-            check_site(self._launch, file.fleet(self._to_run(file)))
+            check_config(self._launch, file.fleet(self._to_run(file)))
             self._signals.restart()
             return ""
         if order == "check":
@@ -119,12 +119,12 @@ class Keeper:
             raise UserError("this is no edition")
         if (fleet := FleetFile(self._file.path).fleet(edition)).server(self._name) is None:
             return ""
-        me, model, running = check_site(self._launch, fleet), fleet.model_of(self._name), self._site.model
-        self._site.security.read_again(fleet, me.host)
+        me, model, running = check_config(self._launch, fleet), fleet.model_of(self._name), self._config.model
+        self._config.security.read_again(fleet, me.host)
         if not me.disk_only and (model.name, model.replies) != (running.name, running.replies):
             await check_model(model)
-        await self._site.provider.prepare(fleet.riders)
-        return needs_restart(self._site, fleet)
+        await self._config.provider.prepare(fleet.riders)
+        return needs_restart(self._config, fleet)
 
     async def _read_again(self) -> str:
         file, self._seen = FleetFile(self._file.path), None
@@ -173,14 +173,14 @@ class Keeper:
 
     async def _take(self, file: FleetFile, edition: Edition) -> str:
         fleet = file.fleet(edition)
-        pending = needs_restart(self._site, fleet)
+        pending = needs_restart(self._config, fleet)
         if pending == "records" or (pending and not edition.id):
             raise UserError(f"{pending}: changing this needs a restart")
-        later = await self._reload(until_restart(self._site, fleet))
+        later = await self._reload(until_restart(self._config, fleet))
         self._file, self._edition, self._pending, self._seen = file, edition, pending, None
         await self._keep()
         me = fleet.server(self._name)
-        if pending and me and address(me) != address(self._site.server) and not self._unkept:
+        if pending and me and address(me) != address(self._config.server) and not self._unkept:
             self._signals.restart()  # since no command could reach it now
         return later
 

@@ -31,6 +31,7 @@ from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.adoption import Adoption
 from draftcell.server.candidates_file import former_candidates
+from draftcell.server.config import Config
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.crowding import follow_crowding
 from draftcell.server.front.port import PhonePort, attach
@@ -39,7 +40,6 @@ from draftcell.server.keeper import Keeper, Obey
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Publisher, Reloader
 from draftcell.server.signals import Signals
-from draftcell.server.site import Site
 from draftcell.server.stopping import Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
@@ -72,25 +72,25 @@ class Detour:
         return self._network.dial(self._urls.get(url, url), receiver)
 
 
-async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
+async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
     """A server with no workers."""
-    launch, fleet = site.launch, site.fleet
+    launch, fleet = config.launch, config.fleet
     async with contextlib.AsyncExitStack() as stack:
         clock = Wheel(CLOCK_SLOT_S)
-        phones = PhonePort(clock, site.phone_options)
+        phones = PhonePort(clock, config.phone_options)
         stack.push_async_callback(phones.close)
         trial = TrialRecord(launch.data)
-        held = await _take_holdings(site, trial, clock, stack, signals)
-        node = start_node(site, clock, held, stack, batch_recorder(site, held.verifier))
-        disk_only = site.server.disk_only
+        held = await _take_holdings(config, trial, clock, stack, signals)
+        node = start_node(config, clock, held, stack, batch_recorder(config, held.verifier))
+        disk_only = config.server.disk_only
         # Before it has a cell to stall.
-        texts = {} if disk_only else files_for_phones(site.model.name, held.verifier.text)
-        reloader = follow_files(site, node, held.store, phones, stack)
+        texts = {} if disk_only else files_for_phones(config.model.name, held.verifier.text)
+        reloader = follow_files(config, node, held.store, phones, stack)
         checks = node.host_concerns
         node.host_concerns = lambda: (*checks(), *keeper.concerns())
-        app = admin_app(node, site.security.credentials, keeper.obey, phones.pid)
+        app = admin_app(node, config.security.credentials, keeper.obey, phones.pid)
         signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
-        await listen_for_peers(site, node.accept_peer, stack)
+        await listen_for_peers(config, node.accept_peer, stack)
         await until_placed(node)
         stack.push_async_callback(phones.close)  # again, since an open port must close before the folder does
         if not disk_only:
@@ -100,41 +100,43 @@ async def run_alone(site: Site, keeper: Keeper, signals: Signals) -> None:
             reloader.open_directory()
         crowding = follow_crowding([phones.pid], list, partial(setattr, node, "crowded"))
         stack.callback(asyncio.create_task(crowding).cancel)
-        stack.callback(keeper.follow(site, held.store, reloader.reload).cancel)
+        stack.callback(keeper.follow(config, held.store, reloader.reload).cancel)
         # Last, since whoever is told that it serves must find the phones' port open.
-        await stack.enter_async_context(admin_port(app, site.host, site.server.admin_port, site.security))
-        job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(site.server)}"
+        await stack.enter_async_context(admin_port(app, config.host, config.server.admin_port, config.security))
+        job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(config.server)}"
         logger.info("%s: %s", launch.name, job)
         tune_interpreter()
         signals.catch(signal.SIGINT)
         await until_stopped(node, keeper.obey, signals)
 
 
-async def listen_for_peers(site: Site, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
-    security, access = site.security, PeerAccess(site.launch.name, site.security.credentials)
-    port = await listen(site.host, site.server.peer_port, accept, tls=security.server_tls, authorized=access.allows)
+async def listen_for_peers(config: Config, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
+    security, access = config.security, PeerAccess(config.launch.name, config.security.credentials)
+    port = await listen(config.host, config.server.peer_port, accept, tls=security.server_tls, authorized=access.allows)
     stack.callback(security.add(port).close)
 
 
-def follow_files(site: Site, node: Node, store: Store, phones: Publisher, stack: contextlib.AsyncExitStack) -> Reloader:
-    launch, provider = site.launch, site.provider
+def follow_files(
+    config: Config, node: Node, store: Store, phones: Publisher, stack: contextlib.AsyncExitStack
+) -> Reloader:
+    launch, provider = config.launch, config.provider
     corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns
     node.host_concerns = lambda: (*checks(), *corpus.concerns(), *provider.concerns())
     stack.callback(asyncio.create_task(provider.follow()).cancel)
     stack.callback(asyncio.create_task(corpus.start()).cancel)
-    return Reloader(site, node, store, phones, corpus)
+    return Reloader(config, node, store, phones, corpus)
 
 
 async def _take_holdings(
-    site: Site, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, signals: Signals
+    config: Config, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, signals: Signals
 ) -> Holdings:
-    launch, fleet = site.launch, site.fleet
-    verifier = NoVerifier() if site.server.disk_only else await trial.load_verifier(site.model, clock, launch.name)
-    store = open_store(fleet.records, site.number)
+    launch, fleet = config.launch, config.fleet
+    verifier = NoVerifier() if config.server.disk_only else await trial.load_verifier(config.model, clock, launch.name)
+    store = open_store(fleet.records, config.number)
     binding = Binding(store, fleet, launch.data, launch.name)
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
-    await binding.start(Adoption(launch.data, fleet.retention_s, site.model, verifier))
+    await binding.start(Adoption(launch.data, fleet.retention_s, config.model, verifier))
     disk = DataFolder(launch.data, fleet.retention_s, signals.start_again)
     stack.callback(disk.close)
     trial.save()
@@ -148,14 +150,14 @@ def new_start() -> int:
 
 
 def start_node(
-    site: Site,
+    config: Config,
     clock: RealClock,
     held: Holdings,
     stack: contextlib.AsyncExitStack,
     on_batch: OnBatch | None,
     worker: tuple[Workers, int] = (ONE, 0),
 ) -> Node:
-    launch, fleet, security = site.launch, site.fleet, site.security
+    launch, fleet, security = config.launch, config.fleet, config.security
     verifier, store, binding, records, disk, erasures = held
     headers = partial(security.credentials.headers, "peer", launch.name)
     urls = {server.name: fleet.peer_url(server) for server in fleet.servers}
@@ -163,10 +165,10 @@ def start_node(
     security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))
     network = Detour(security.networks[-1], detours)
     ports = clock, network, disk, erasures, records, verifier, security.credentials
-    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former_candidates(launch.data), worker, site.model)
+    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former_candidates(launch.data), worker, config.model)
     stack.callback(node.stop)
     stack.callback(clock.stop)
-    node.host_concerns = HostChecks(security, store, site.server.host, disk)
+    node.host_concerns = HostChecks(security, store, config.server.host, disk)
     if disk.full:
         for copy in node.copies.values():
             copy.stall()
@@ -185,10 +187,10 @@ async def until_placed(node: Node) -> None:
                 await asyncio.sleep(0.005)
 
 
-def batch_recorder(site: Site, verifier: Verifier) -> OnBatch | None:
-    if site.launch.history is None:
+def batch_recorder(config: Config, verifier: Verifier) -> OnBatch | None:
+    if config.launch.history is None:
         return None
-    return partial(_record_batch, History(site.launch.history), site.number, verifier, site.fleet)
+    return partial(_record_batch, History(config.launch.history), config.number, verifier, config.fleet)
 
 
 def _record_batch(

@@ -10,9 +10,9 @@ from draftcell.net.security import Security
 from draftcell.protocol.phone import File
 from draftcell.records.store import Store
 from draftcell.replication.context import logger
+from draftcell.server.config import Config, most_padding
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.directory import Directory
-from draftcell.server.site import Site, most_padding
 from draftcell.settings import PORTS, Fleet, check_addresses
 
 
@@ -27,9 +27,9 @@ class Publisher(Protocol):
 class Reloader:
     """Owns the rule that a reload applies whole or not at all, and says what it could not apply."""
 
-    def __init__(self, site: Site, node: Node, store: Store, phones: Publisher, corpus: CorpusLoader) -> None:
+    def __init__(self, config: Config, node: Node, store: Store, phones: Publisher, corpus: CorpusLoader) -> None:
         self._node = node
-        self._security, self._provider, self._me = site.security, site.provider, site.server
+        self._security, self._provider, self._me = config.security, config.provider, config.server
         self._store = store
         self._phones = phones
         self._corpus = corpus
@@ -68,22 +68,22 @@ class Reloader:
             raise UserError("other_secret_files: keep the old secret here until every server signs with the new one")
 
 
-def needs_restart(site: Site, fleet: Fleet) -> str:
+def needs_restart(config: Config, fleet: Fleet) -> str:
     """The first key that a running server cannot change. The way to etcd may, but not which records are meant."""
-    first, me = site.fleet, fleet.server(site.server.name) or site.server
+    first, me = config.fleet, fleet.server(config.server.name) or config.server
     old, new = (("etcd", each.prefix) if each.etcd else each for each in (first.records, fleet.records))
-    own = (*PORTS, "verifier", "disk_only", *(() if site.launch.listen else ["host"]))
-    changed = {"records": old != new} | {key: getattr(me, key) != getattr(site.server, key) for key in own}
+    own = (*PORTS, "verifier", "disk_only", *(() if config.launch.listen else ["host"]))
+    changed = {"records": old != new} | {key: getattr(me, key) != getattr(config.server, key) for key in own}
     changed |= {
-        "model": fleet.model_of(me.name) != site.model,
+        "model": fleet.model_of(me.name) != config.model,
         "bytes_per_draft_token": most_padding(fleet) > most_padding(first),
     }
     return next((key for key in changed if changed[key]), "")
 
 
-def until_restart(site: Site, fleet: Fleet) -> Fleet:
+def until_restart(config: Config, fleet: Fleet) -> Fleet:
     """All of those settings that can be in force meanwhile."""
-    most = most_padding(site.fleet)
+    most = most_padding(config.fleet)
     cells = (replace(cell, bytes_per_draft_token=min(cell.bytes_per_draft_token, most)) for cell in fleet.cells)
     return replace(fleet, cells=tuple(cells))
 

@@ -7,10 +7,10 @@ from draftcell.errors import UserError
 from draftcell.net.process import crash
 from draftcell.net.security import Security
 from draftcell.replication.context import logger
+from draftcell.server.config import Config, Launch, check_config
 from draftcell.server.keeper import Keeper
 from draftcell.server.process import run_alone
 from draftcell.server.signals import Signals
-from draftcell.server.site import Launch, Site, check_site
 from draftcell.server.station.plan import plan_workers, usable_cores
 
 
@@ -21,8 +21,8 @@ async def run_server(launch: Launch) -> None:
     while not keeper.running:
         fleet = await keeper.first_fleet()
         try:
-            check_site(launch, fleet)
-            await _run(Site(launch, fleet, Security(fleet)), keeper, signals)
+            check_config(launch, fleet)
+            await _run(Config(launch, fleet, Security(fleet)), keeper, signals)
         except UserError as error:
             if keeper.running or signals.ending or not await keeper.fetch():
                 raise
@@ -31,11 +31,11 @@ async def run_server(launch: Launch) -> None:
         signals.start_again()
 
 
-async def _run(site: Site, keeper: Keeper, signals: Signals) -> None:
-    workers = plan_workers(site.fleet, site.launch.name, usable_cores(), site.launch.workers)
+async def _run(config: Config, keeper: Keeper, signals: Signals) -> None:
+    workers = plan_workers(config.fleet, config.launch.name, usable_cores(), config.launch.workers)
     if workers.count == 1:
-        await run_alone(site, keeper, signals)
+        await run_alone(config, keeper, signals)
     else:
         from draftcell.server.station.station import run_station
 
-        await run_station(site, workers, keeper, signals)
+        await run_station(config, workers, keeper, signals)

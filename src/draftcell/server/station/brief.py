@@ -6,7 +6,7 @@ from draftcell.protocol.phone import File
 from draftcell.protocol.workers import Workers
 from draftcell.records.lineage import Lineage
 from draftcell.records.store import Identity
-from draftcell.server.site import Launch
+from draftcell.server.config import Launch
 from draftcell.settings import Fleet, ModelSettings
 from draftcell.verifier.messages import Terms
 from draftcell.verifier.shared import Facts

@@ -24,13 +24,13 @@ from draftcell.replication.context import logger
 from draftcell.server import process
 from draftcell.server.admin import admin_port
 from draftcell.server.adoption import Adoption
+from draftcell.server.config import Config
 from draftcell.server.crowding import follow_crowding
 from draftcell.server.front import SHARED
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
 from draftcell.server.keeper import Keeper
 from draftcell.server.signals import Signals
-from draftcell.server.site import Site
 from draftcell.server.station.admin import station_app
 from draftcell.server.station.brief import Brief
 from draftcell.server.station.erasures import SharedErasures
@@ -58,12 +58,12 @@ class Station:
     owner: Owner
     erasures: SharedErasures
 
-    def __init__(self, site: Site, workers: Workers, keeper: Keeper, stack: contextlib.AsyncExitStack) -> None:
+    def __init__(self, config: Config, workers: Workers, keeper: Keeper, stack: contextlib.AsyncExitStack) -> None:
         self.workers, self.keeper = workers, keeper
         self.draining = self.ending = False
         self.start_id = process.new_start()
         self.replaced = 0  # workers
-        self._site, self._fleet, self._name = site, site.fleet, site.launch.name
+        self._config, self._fleet, self._name = config, config.fleet, config.launch.name
         self._stack = stack
         self._clock = Wheel(process.CLOCK_SLOT_S)
         self._changing = asyncio.Lock()  # the fleet in force
@@ -81,20 +81,20 @@ class Station:
             stack.push_async_callback(self.fronts[-1].close)
 
     async def start(self, signals: Signals) -> None:
-        site, stack = self._site, self._stack
+        config, stack = self._config, self._stack
         texts = await self._load()
         signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
-        await process.listen_for_peers(site, partial(Caller, self._peers_of), stack)
+        await process.listen_for_peers(config, partial(Caller, self._peers_of), stack)
         await asyncio.gather(*(life.start() for life in self.lives))
         await asyncio.gather(*(life.open(self._desks) for life in self.lives))
-        listening_socket(site.host, site.server.port).close()  # fronts would share a port that is taken
+        listening_socket(config.host, config.server.port).close()  # fronts would share a port that is taken
         await asyncio.gather(*(front.listen(self._fleet) for front in self.fronts))
         await asyncio.gather(*(front.publish(self._fleet, texts) for front in self.fronts))
         self._tell_all("published", self.fronts[0].files)
-        stack.callback(self.keeper.follow(site, self._store, self.reload).cancel)
-        port_of_admin = admin_port(station_app(self), site.host, site.server.admin_port, site.security)
+        stack.callback(self.keeper.follow(config, self._store, self.reload).cancel)
+        port_of_admin = admin_port(station_app(self), config.host, config.server.admin_port, config.security)
         await stack.enter_async_context(port_of_admin)
-        url = self._fleet.phone_url(site.server)
+        url = self._fleet.phone_url(config.server)
         logger.info("%s: listening for phones at %s, with %d workers", self._name, url, len(self.lives))
         process.tune_interpreter()
 
@@ -113,9 +113,9 @@ class Station:
 
     def brief(self, number: int) -> Brief:
         return Brief(
-            self._site.launch,
+            self._config.launch,
             self._fleet,
-            self._site.model,
+            self._config.model,
             self.workers,
             number,
             self._clock.offset_s,
@@ -151,8 +151,8 @@ class Station:
 
     async def take_on(self, fleet: Fleet) -> dict[str, File]:
         if not self._taken_on:
-            security = self._site.security
-            newer = security.read_again(fleet, (fleet.server(self._name) or self._site.server).host)
+            security = self._config.security
+            newer = security.read_again(fleet, (fleet.server(self._name) or self._config.server).host)
             await self._store.reload(fleet.records)
             for front in self.fronts:
                 await front.reload(fleet)
@@ -162,7 +162,7 @@ class Station:
 
     async def _load(self) -> dict[str, bytes]:
         """Returns the model's files for phones."""
-        fleet, data, model = self._fleet, self._site.launch.data, self._site.model
+        fleet, data, model = self._fleet, self._config.launch.data, self._config.model
         self.verifier = verifier = await (trial := TrialRecord(data)).load_verifier(model, self._clock, self._name)
         self._store = await self._stack.enter_async_context(opened(fleet.records))
         self._binding = Binding(self._store, fleet, data, self._name)
@@ -171,7 +171,7 @@ class Station:
         self._stack.callback(os.close, share_folder(data, fleet.retention_s))
         self.erasures = SharedErasures(file := ErasureLog(data), partial(self._tell_all, "erased"))
         self._stack.callback(asyncio.create_task(file.run()).cancel)
-        self.owner = Owner(verifier, self._clock, len(self.lives), process.batch_recorder(self._site, verifier))
+        self.owner = Owner(verifier, self._clock, len(self.lives), process.batch_recorder(self._config, verifier))
         while not self.owner.runner.measured:
             await asyncio.sleep(WATCH_EVERY_S / 10)
         return files_for_phones(model.name, verifier.text)
@@ -242,7 +242,7 @@ class Station:
 
     def _options(self, fleet: Fleet) -> Options:
         mbit_s = fleet.download_mbit_s / len(self.fronts)
-        return replace(self._site.phone_options(fleet), download_mbit_s=mbit_s, workers=self.workers)
+        return replace(self._config.phone_options(fleet), download_mbit_s=mbit_s, workers=self.workers)
 
     def _kill(self) -> None:
         for life in self.lives:
@@ -250,8 +250,8 @@ class Station:
             life.process.wait()
 
 
-async def run_station(site: Site, workers: Workers, keeper: Keeper, signals: Signals) -> None:
+async def run_station(config: Config, workers: Workers, keeper: Keeper, signals: Signals) -> None:
     async with contextlib.AsyncExitStack() as stack:
-        station = Station(site, workers, keeper, stack)
+        station = Station(config, workers, keeper, stack)
         await station.start(signals)
         await station.until_stopped(signals)

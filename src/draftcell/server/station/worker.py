@@ -28,13 +28,13 @@ from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_store
 from draftcell.server import process
 from draftcell.server.admin import admin_app
+from draftcell.server.config import Config
 from draftcell.server.front.port import SILENT_S, FrontEnd, attach
 from draftcell.server.front.process import main
 from draftcell.server.front.wire import encode
 from draftcell.server.keeper import Obey
 from draftcell.server.reload import Reloader
 from draftcell.server.signals import Signals
-from draftcell.server.site import Site
 from draftcell.server.station.brief import Brief
 from draftcell.server.station.channel import Channel, WaitingChannel
 from draftcell.server.station.peer_links import PassedLink
@@ -98,19 +98,19 @@ class Worker:
     def start(self, brief: Brief) -> None:
         launch, fleet, clock, stack = brief.launch, brief.fleet, self._clock, self._stack
         clock.offset_s = brief.offset_s
-        self._site = site = Site(launch, fleet, Security(fleet))
-        site.model = brief.model
+        self._config = config = Config(launch, fleet, Security(fleet))
+        config.model = brief.model
         self._station = station = FromWorker(self.channel, brief, self._fronts)
         self._verifier = SharedVerifier(station, self._reader(brief.model), brief.facts, brief.terms, clock)
-        store = open_store(fleet.records, site.number)
+        store = open_store(fleet.records, config.number)
         binding = Binding(store, fleet, launch.data)
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
         part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
         stack.callback((disk := DataFolder(launch.data, fleet.retention_s, _end, part)).close)
         holdings = process.Holdings(self._verifier, store, binding, records, disk, station)
-        self._node = process.start_node(site, clock, holdings, stack, None, (brief.workers, brief.number))
-        self._reloader = process.follow_files(site, self._node, store, station, stack)
+        self._node = process.start_node(config, clock, holdings, stack, None, (brief.workers, brief.number))
+        self._reloader = process.follow_files(config, self._node, store, station, stack)
         if brief.draining:
             self._node.drain()
 
@@ -123,7 +123,7 @@ class Worker:
             await front.connect(node.resources.fleet)
             self._stack.callback(front.detach)
         self._clock.run_timer = partial(self._run_timer, self._clock.run_timer)
-        app = admin_app(node, self._site.security.credentials, self._obey, NO_FRONT)
+        app = admin_app(node, self._config.security.credentials, self._obey, NO_FRONT)
         await (runner := web.AppRunner(app, access_log=None, shutdown_timeout=0.5)).setup()
         self._stack.push_async_callback(runner.cleanup)
         await web.TCPSite(runner, "127.0.0.1", 0).start()

@@ -25,7 +25,7 @@ class Launch:
     workers: int | None = None
 
 
-class Site:
+class Config:
     """What every process of a server reads from the fleet file and the files that it names."""
 
     def __init__(self, launch: Launch, fleet: Fleet, security: Security) -> None:
@@ -43,7 +43,7 @@ class Site:
         return Options(self.host, self.server.port, most_bytes, *access, fleet.download_mbit_s)
 
 
-def check_site(launch: Launch, fleet: Fleet) -> ServerSettings:
+def check_config(launch: Launch, fleet: Fleet) -> ServerSettings:
     """Whether a server could start with these settings, as far as that can be told without loading its model."""
     server = fleet.server(launch.name)
     if server is None:
