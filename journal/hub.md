@@ -28,7 +28,7 @@ Only the rows with figures were built. The others lost on paper.
 | --- | --- | --- |
 | What is a worker? | A whole `Node`, with the server's name, a start of its own, and a fixed set of cells. No rule of replication changed: a restarted worker vouches for nothing, and a machine has one copy of a cell. | Workers that only schedule, under one replicating process. Every piece would cross that process, and a start could no longer speak for a copy. |
 | How does a phone reach its worker? | Fronts share the port, and pass each link on by its hello. | A front for each worker. The cell is named inside TLS, so that needs more ports or new phones. |
-| How do servers reach a worker? | Greetings and echoes say which worker has which cell, and a link joins two processes. The station passes incoming links on unread. | Lanes that follow from the fleet file. An edit would move cells between processes, and servers that reload in turn would disagree. |
+| How do servers reach a worker? | Greetings and echoes say which worker has which cell, and a link joins two processes. The parent passes incoming links on unread. | Lanes that follow from the fleet file. An edit would move cells between processes, and servers that reload in turn would disagree. |
 | How is time shared? | Each worker plans slices for a smaller verifier, in proportion to its sessions. The owner packs them first come, first served, and splits them to fill batches. The batch loop did not change. | The owner calling each worker just before a batch. A worker answers in about a batch's time, so batches would leave half empty. |
 | Who measures the cost? | The owner. Workers get its fit, scaled by their share. | Each worker timing its own slices. The others' time would look like a fixed cost, which rewards long drafts, and a new worker's probes would delay the rest. |
 | Who counts the cache? | Each worker, within room that the owner moves between them. The owner holds a prefix once, and skips a second worker's prefill of it. | One account in the owner. Every plan would need a round trip. |

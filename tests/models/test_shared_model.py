@@ -8,7 +8,7 @@ from model_tools import generate
 from real_fleet import real_fleet
 
 from draftcell.client import Request
-from draftcell.server.station import WORKER
+from draftcell.server.hub import WORKER
 from draftcell.settings import CellSettings, ModelSettings
 
 pytestmark = [pytest.mark.models, pytest.mark.cluster]

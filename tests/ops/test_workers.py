@@ -13,7 +13,7 @@ from real_fleet import contents, real_fleet, refusal, until
 
 from draftcell.client import Client, Request
 from draftcell.lab.check.target import target_reply
-from draftcell.server.station import WORKER
+from draftcell.server.hub import WORKER
 from draftcell.settings import CellSettings
 
 pytestmark = pytest.mark.cluster

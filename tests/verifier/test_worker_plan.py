@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from draftcell.server.station.plan import plan_workers, usable_cores
+from draftcell.server.hub.plan import plan_workers, usable_cores
 from draftcell.settings import CellSettings, Fleet, ModelSettings, OwnVerifier, ServerSettings
 
 STRONG = OwnVerifier(max_batch=256)

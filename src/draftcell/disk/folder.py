@@ -34,7 +34,7 @@ LOOK_FOR_ROOM_EVERY_S = 1.0
 
 
 class FolderPart(NamedTuple):
-    """What one worker has of a folder that its station has opened by `share_folder`."""
+    """What one worker has of a folder that its parent has opened by `share_folder`."""
 
     holds: Callable[[int], bool]  # by cell
     life: int  # a file that the writer keeps open too, so that the next worker can wait until both have gone

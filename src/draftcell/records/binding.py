@@ -73,7 +73,7 @@ class Binding:
             os.close(held)
 
     def resume(self, lineage: Lineage, expected: Identity) -> None:
-        """For a worker, in place of `start`, which its station has done. Another worker may have renewed it since."""
+        """For a worker, in place of `start`, which its parent has done. Another worker may have renewed it since."""
         self._stamp = read_stamp(self._folder) or Stamp(lineage, self._store.place)
         self.lineage = self._stamp.lineage
         if self.lineage == lineage:

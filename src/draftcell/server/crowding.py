@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import psutil
 
-from draftcell.server.station.plan import usable_cores
+from draftcell.server.hub.plan import usable_cores
 
 EVERY_S = 0.25
 READINGS = 2  # the kernel counts another process's CPU in hundredths of a second

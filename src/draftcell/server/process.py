@@ -51,7 +51,7 @@ PLACED_WITHIN_S = 3.0
 
 
 class Holdings(NamedTuple):
-    """What a node runs on. A server of one process owns them, and a worker has shares of its station's."""
+    """What a node runs on. A server of one process owns them, and a worker has shares of its parent's."""
 
     verifier: Verifier
     store: Store

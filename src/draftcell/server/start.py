@@ -1,4 +1,4 @@
-"""Starting a server, as one process or as a station with workers."""
+"""Starting a server, as one process or as a parent with workers."""
 
 import asyncio
 import signal
@@ -8,10 +8,10 @@ from draftcell.net.process import crash
 from draftcell.net.security import Security
 from draftcell.replication.context import logger
 from draftcell.server.config import Config, Launch, check_config
+from draftcell.server.hub.plan import plan_workers, usable_cores
 from draftcell.server.keeper import Keeper
 from draftcell.server.process import run_alone
 from draftcell.server.signals import Signals
-from draftcell.server.station.plan import plan_workers, usable_cores
 
 
 async def run_server(launch: Launch) -> None:
@@ -36,6 +36,6 @@ async def _run(config: Config, keeper: Keeper, signals: Signals) -> None:
     if workers.count == 1:
         await run_alone(config, keeper, signals)
     else:
-        from draftcell.server.station.station import run_station
+        from draftcell.server.hub.parent import run_parent
 
-        await run_station(config, workers, keeper, signals)
+        await run_parent(config, workers, keeper, signals)

@@ -15,7 +15,7 @@ from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.report.report import ProcessReport
 from draftcell.server.front import MODULE as FRONT
 from draftcell.server.front import SHARED
-from draftcell.server.station import WORKER
+from draftcell.server.hub import WORKER
 
 MOST_POINTS = 150
 PARTS = {FRONT: "front", SHARED: "front{}", WORKER: "worker{}", str(WRITER): "writer"}  # of a server, by program

@@ -59,7 +59,7 @@ class EraseCommand:
         process, until_s = machine.process, self._trial.now_s + ERASE_WITHIN_S
         done: list[Callable[[], bool]] = []
         while process.alive and self._trial.now_s < until_s:
-            answering = not process.paused and (machine.station is None or machine.station.answering)
+            answering = not process.paused and (machine.parent is None or machine.parent.answering)
             done = done or [erasing(node, self._packed) for node in machine.nodes if answering]
             if answering and all(each() for each in done):
                 self._judged.heard(machine)

@@ -22,7 +22,7 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.world import Process
-from draftcell.server.station.station import HUNG_S
+from draftcell.server.hub.parent import HUNG_S
 from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
 
@@ -148,19 +148,19 @@ class Faults:
 
     def kill_worker(self, machine: Machine, cell: int) -> Repair:
         """Its station replaces it unasked."""
-        if machine.station is not None:
-            machine.replace_worker(machine.station.of(cell))
+        if machine.parent is not None:
+            machine.replace_worker(machine.parent.of(cell))
         return _together([])
 
     def hang_worker(self, machine: Machine, cell: int) -> Repair:
-        """Unless it wakes in time, its station replaces it."""
-        if (station := machine.station) is None:
+        """Unless it wakes in time, its parent replaces it."""
+        if (parent := machine.parent) is None:
             return _together([])
-        (worker := station.of(cell)).process.pause()
-        station.process.run_after(
+        (worker := parent.of(cell)).process.pause()
+        parent.process.run_after(
             HUNG_S, self, lambda: machine.replace_worker(worker) if worker.process.paused else None
         )
-        return partial(station.process.run, self, worker.process.resume)
+        return partial(parent.process.run, self, worker.process.resume)
 
     def power_loss(self, machine: Machine) -> Repair:
         machine.kill(lose_power=True)

@@ -27,7 +27,7 @@ from draftcell.protocol.admin import CellStatus
 from draftcell.protocol.peer import Member
 from draftcell.replication.timing import TICK_S
 from draftcell.server.crowding import EVERY_S
-from draftcell.server.station.plan import plan_workers
+from draftcell.server.hub.plan import plan_workers
 from draftcell.settings import Fleet, ServerSettings
 from draftcell.verifier.packing import untagged
 
@@ -74,7 +74,7 @@ class Machine:
         self.process.kill()
         self.tap: Tap | None = None  # on its phones' links
         self.date_error_s = 0.0  # from its next start
-        self.station: Nodes | None = None  # if it has workers
+        self.parent: Nodes | None = None  # if it has workers
         self.staff: Container[str] = ()
         self.waver: Waver | None = None
         self._last_verifier: Accelerator | None = None
@@ -103,59 +103,59 @@ class Machine:
         self.verifier.follow(self._last_verifier)
         self.verifier.waver, self._last_verifier = self.waver, self.verifier
         network = Dialler(backhaul, self.host)
-        self.station = None
+        self.parent = None
         if workers.count == 1:
             ports = process, network, self.folder, self.folder, RecordClient(self._store, self.name, process)
             verifier = NoVerifier() if self._settings.disk_only else self.verifier
             self.node = Node(self.name, self.member.start, fleet, *ports, verifier, Names(self.staff))
         else:
-            self.station = Nodes(workers, process, self.verifier, self.folder, network)
-            self.node, self.station.fleet = cast("Node", self.station), fleet
+            self.parent = Nodes(workers, process, self.verifier, self.folder, network)
+            self.node, self.parent.fleet = cast("Node", self.parent), fleet
             for number in range(workers.count):
-                self._start_worker(self.station, number)
-            self._follow_crowding(self.station, 0.0)
-            self._await_trials(self.station)
+                self._start_worker(self.parent, number)
+            self._follow_crowding(self.parent, 0.0)
+            self._await_trials(self.parent)
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
 
     def replace_worker(self, worker: Worker) -> None:
-        """As its station does, once the worker's writer has finished."""
-        station = worker.station
+        """As its parent does, once the worker's writer has finished."""
+        parent = worker.parent
 
         def start() -> None:
             if worker.writes:
-                station.process.run_after(self._hardware.sync_s, self, start)
+                parent.process.run_after(self._hardware.sync_s, self, start)
             else:
-                self._start_worker(station, worker.number)
-                self.load_corpus(station.fleet)
+                self._start_worker(parent, worker.number)
+                self.load_corpus(parent.fleet)
 
         if worker.process.alive:
             worker.kill()
-            station.process.run_after(self._hardware.launch_s, self, start)
+            parent.process.run_after(self._hardware.launch_s, self, start)
 
-    def _start_worker(self, station: Nodes, number: int) -> None:
-        station.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
-        worker, start = Worker(station, number, process), self.member.start + len(station.process.children) - 1
+    def _start_worker(self, parent: Nodes, number: int) -> None:
+        parent.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
+        worker, start = Worker(parent, number, process), self.member.start + len(parent.process.children) - 1
         ports = process, worker, worker, worker, RecordClient(self._store, self.name, process), worker.port.share
-        worker.node = Node(self.name, start, station.fleet, *ports, Names(self.staff), worker=(station.plan, number))
-        station.workers[number] = worker
-        if station.draining:
+        worker.node = Node(self.name, start, parent.fleet, *ports, Names(self.staff), worker=(parent.plan, number))
+        parent.workers[number] = worker
+        if parent.draining:
             worker.node.drain()
 
     @property
     def nodes(self) -> list[Node]:
-        return [each.node for each in self.station.running()] if self.station else [self.node]
+        return [each.node for each in self.parent.running()] if self.parent else [self.node]
 
     def load_corpus(self, fleet: Fleet) -> None:
         for node in self.nodes:
             node.resources.corpus = load_corpus(fleet.corpus, self.verifier.text)
 
     def node_for(self, cell: int) -> Node:
-        return self.station.of(cell).node if self.station else self.node
+        return self.parent.of(cell).node if self.parent else self.node
 
     def process_for(self, cell: int) -> Process:
-        return self.station.of(cell).process if self.station else self.process
+        return self.parent.of(cell).process if self.parent else self.process
 
     def member_for(self, cell: int) -> Member:
         return self.node_for(cell).me
@@ -180,22 +180,22 @@ class Machine:
         call_s = self._hardware.call_s
         return BusyProcess(world, rate, offset_s, call_s, self._cores) if call_s else Process(world, rate, offset_s)
 
-    def _await_trials(self, station: Nodes) -> None:
-        """A station lets no worker begin until it has measured its verifier."""
-        measured = station.owner.runner.measured
-        for worker in station.process.children:
+    def _await_trials(self, parent: Nodes) -> None:
+        """A parent lets no worker begin until it has measured its verifier."""
+        measured = parent.owner.runner.measured
+        for worker in parent.process.children:
             (worker.resume if measured else worker.pause)()
         if not measured:
-            station.process.run_after(TICK_S, self, partial(self._await_trials, station))
+            parent.process.run_after(TICK_S, self, partial(self._await_trials, parent))
 
-    def _follow_crowding(self, station: Nodes, before_s: float) -> None:
-        busy_s = sum(each.busy_s for each in station.process.children)
+    def _follow_crowding(self, parent: Nodes, before_s: float) -> None:
+        busy_s = sum(each.busy_s for each in parent.process.children)
         for node in self.nodes:
             node.crowded = min((busy_s - before_s) / EVERY_S / self._cores.count, 1.0)
-        station.process.run_after(EVERY_S, self, partial(self._follow_crowding, station, busy_s))
+        parent.process.run_after(EVERY_S, self, partial(self._follow_crowding, parent, busy_s))
 
     def _batch(self, jobs: list[Job], verified: Verified) -> None:
-        if self.station:
+        if self.parent:
             jobs = [replace(job, session=untagged(job.session)) for job in jobs]
         if (event := batch_event(self.verifier, self._prefixes, jobs, verified)) is not None:
             self._record(verified.start, "batch", server=self.number, end=verified.end, **event)

@@ -28,13 +28,13 @@ HOP_S = 0.0001  # between two processes of one machine
 
 
 class ToOwner:
-    """Fills `OwnerPort`. The owner runs in the `station`, if that is a process of its own."""
+    """Fills `OwnerPort`. The owner runs in the `parent`, if that is a process of its own."""
 
     def __init__(
-        self, owner: Owner, verifier: Verifier, number: int, process: Process, station: Process | None = None
+        self, owner: Owner, verifier: Verifier, number: int, process: Process, parent: Process | None = None
     ) -> None:
         self._owner, self._number = owner, number
-        self._process, self._station = process, station or process
+        self._process, self._parent = process, parent or process
         self.down = partial(process.run_after, HOP_S, self)
         self.share = SharedVerifier(self, verifier, Facts.of(verifier), owner.terms(number, Demand()), process)
         owner.join(number, partial(self._tell, self.share.verified), partial(self._tell, self.share.invite))
@@ -49,7 +49,7 @@ class ToOwner:
         self.down(partial(method, news))
 
     def _up(self, call: Callback) -> None:
-        self._station.run_after(HOP_S, self, lambda: self._process.alive and call())
+        self._parent.run_after(HOP_S, self, lambda: self._process.alive and call())
 
 
 class Worker:
@@ -57,48 +57,48 @@ class Worker:
 
     node: Node
 
-    def __init__(self, station: "Nodes", number: int, process: Process) -> None:
+    def __init__(self, parent: "Nodes", number: int, process: Process) -> None:
         self.process = process
         self.links: dict[WorkerLink, None] = {}
         self.writes: set[Callback] = set()  # that have not landed
-        self.station, self.number = station, number
-        self.port = ToOwner(station.owner, station.verifier, number, process, station.process)
-        self.archive, self.load_erasures = station.folder.archive, station.folder.load_erasures
+        self.parent, self.number = parent, number
+        self.port = ToOwner(parent.owner, parent.verifier, number, process, parent.process)
+        self.archive, self.load_erasures = parent.folder.archive, parent.folder.load_erasures
 
     def kill(self) -> None:
         self.process.kill()
-        self.writes.difference_update(self.station.folder.abandon(self.writes))
+        self.writes.difference_update(self.parent.folder.abandon(self.writes))
         for link in list(self.links):
             link.close(LOST)
-        self.station.owner.leave(self.number)
+        self.parent.owner.leave(self.number)
 
     def dial(self, url: str, receiver: Receiver) -> "WorkerLink":
         link = WorkerLink(self)
-        link.receiver, link.end = receiver, self.station.network.dial(url, link)
+        link.receiver, link.end = receiver, self.parent.network.dial(url, link)
         return link
 
     def load(self) -> dict[int, Stored]:
-        logs = self.station.folder.load()
-        return {cell: log for cell, log in logs.items() if self.station.plan.of(cell) == self.number}
+        logs = self.parent.folder.load()
+        return {cell: log for cell, log in logs.items() if self.parent.plan.of(cell) == self.number}
 
     def append(self, cell: int, entries: list[bytes], done: Callback) -> None:
-        self.station.folder.append(cell, entries, self._written(done))
+        self.parent.folder.append(cell, entries, self._written(done))
 
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callback) -> None:
-        self.station.folder.compact(cell, entries, compaction, self._written(done))
+        self.parent.folder.compact(cell, entries, compaction, self._written(done))
 
     def sweep(self, older_than_s: float, done: Callback) -> None:
-        self.station.folder.sweep(older_than_s, self._written(done))
+        self.parent.folder.sweep(older_than_s, self._written(done))
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
-        self.station.folder.save_erasures(packed, self._written(done))
-        for other in self.station.running():
+        self.parent.folder.save_erasures(packed, self._written(done))
+        for other in self.parent.running():
             other.port.down(partial(other.node.erasures.add, packed))
 
     def _written(self, done: Callback) -> Callback:
         def landed() -> None:
             self.writes.remove(landed)
-            self.process.run(self.station.folder, done)
+            self.process.run(self.parent.folder, done)
 
         self.writes.add(landed)
         return landed
@@ -164,7 +164,7 @@ class Routed:
 
 
 class Nodes:
-    """The station, which stands for one `Node` as far as scenarios and storms look."""
+    """The parent, which stands for one `Node` as far as scenarios and storms look."""
 
     fleet: Fleet  # in force
 

@@ -68,7 +68,7 @@ class WorkerEnd(ServerEnd):
 
 
 class SharedFront(PhoneLinks):
-    """Its own server, the station, gives it only options and workers."""
+    """Its own server, the parent, gives it only options and workers."""
 
     def __init__(self, down: socket.socket, up: socket.socket) -> None:
         super().__init__(down, up)

@@ -32,25 +32,25 @@ from draftcell.server.config import Config
 from draftcell.server.front.port import SILENT_S, FrontEnd, attach
 from draftcell.server.front.process import main
 from draftcell.server.front.wire import encode
+from draftcell.server.hub.brief import Brief
+from draftcell.server.hub.channel import Channel, WaitingChannel
+from draftcell.server.hub.peer_links import PassedLink
+from draftcell.server.hub.reader import ParentReader
 from draftcell.server.keeper import Obey
 from draftcell.server.reload import Reloader
 from draftcell.server.signals import Signals
-from draftcell.server.station.brief import Brief
-from draftcell.server.station.channel import Channel, WaitingChannel
-from draftcell.server.station.peer_links import PassedLink
-from draftcell.server.station.reader import StationReader
 from draftcell.settings import Fleet, ModelSettings
 from draftcell.streams import finish_log
 from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.shared import SharedVerifier
 
-NO_FRONT = 0  # as a process id, since the station reports on the fronts
+NO_FRONT = 0  # as a process id, since the parent reports on the fronts
 
 decode = msgspec.msgpack.Decoder(Verified).decode
 
 
 class FromWorker:
-    """The station, as the ports that it fills for a worker: `OwnerPort`, `ErasureFile` and `Publisher`."""
+    """The parent, as the ports that it fills for a worker: `OwnerPort`, `ErasureFile` and `Publisher`."""
 
     def __init__(self, channel: Channel, brief: Brief, fronts: list[FrontEnd]) -> None:
         self.files = brief.files
@@ -77,11 +77,11 @@ class FromWorker:
 
 
 class Worker:
-    """Owns one node. Its public methods are those that the station calls."""
+    """Owns one node. Its public methods are those that the parent calls."""
 
     _node: Node
     _verifier: SharedVerifier
-    _station: FromWorker
+    _parent: FromWorker
     _reloader: Reloader
 
     def __init__(self, stack: contextlib.AsyncExitStack, sockets: tuple[socket.socket, ...]) -> None:
@@ -100,22 +100,22 @@ class Worker:
         clock.offset_s = brief.offset_s
         self._config = config = Config(launch, fleet, Security(fleet))
         config.model = brief.model
-        self._station = station = FromWorker(self.channel, brief, self._fronts)
-        self._verifier = SharedVerifier(station, self._reader(brief.model), brief.facts, brief.terms, clock)
+        self._parent = parent = FromWorker(self.channel, brief, self._fronts)
+        self._verifier = SharedVerifier(parent, self._reader(brief.model), brief.facts, brief.terms, clock)
         store = open_store(fleet.records, config.number)
         binding = Binding(store, fleet, launch.data)
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
         part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
         stack.callback((disk := DataFolder(launch.data, fleet.retention_s, _end, part)).close)
-        holdings = process.Holdings(self._verifier, store, binding, records, disk, station)
+        holdings = process.Holdings(self._verifier, store, binding, records, disk, parent)
         self._node = process.start_node(config, clock, holdings, stack, None, (brief.workers, brief.number))
-        self._reloader = process.follow_files(config, self._node, store, station, stack)
+        self._reloader = process.follow_files(config, self._node, store, parent, stack)
         if brief.draining:
             self._node.drain()
 
     async def open(self) -> int:
-        """Take phones, and return the port on loopback to which the station passes an operator's calls."""
+        """Take phones, and return the port on loopback to which the parent passes an operator's calls."""
         node = self._node
         await process.until_placed(node)
         attach(self._fronts, node.accept_phone, node.resources.loop, self._clock)
@@ -136,7 +136,7 @@ class Worker:
         await process.until_stopped(self._node, self._obey, self._signals)
 
     def published(self, files: dict[str, File]) -> None:
-        self._station.files = files
+        self._parent.files = files
         self._reloader.open_directory()
 
     def signalled(self, number: signal.Signals) -> None:
@@ -177,10 +177,10 @@ class Worker:
     def _reader(self, model: ModelSettings) -> RequestReader:
         if model.name == STAND_IN:  # which has nothing to load
             return load_verifier(model, self._clock)
-        return StationReader(self.channel, WaitingChannel(self._waiting))
+        return ParentReader(self.channel, WaitingChannel(self._waiting))
 
     def _run_timer(self, run: Callable[[Callable[[], object]], object], callback: Callable[[], object]) -> None:
-        """Stand still while the station is silent, so that to the others a paused server is paused as a whole."""
+        """Stand still while the parent is silent, so that to the others a paused server is paused as a whole."""
         if (asked_at := self._verifier.asked_at) is not None and self._clock.time() > asked_at + SILENT_S:
             waiting = select.poll()
             waiting.register(self._link, select.POLLIN)
@@ -189,7 +189,7 @@ class Worker:
 
 
 def _end() -> None:
-    """The station starts another."""
+    """The parent starts another."""
     finish_log()
     os._exit(0)
 

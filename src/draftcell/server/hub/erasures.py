@@ -1,4 +1,4 @@
-"""The data folder's one file of erasures, which the station writes for all of its workers."""
+"""The data folder's one file of erasures, which the parent writes for all of its workers."""
 
 import asyncio
 from collections.abc import Callable

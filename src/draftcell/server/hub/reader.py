@@ -1,4 +1,4 @@
-"""A real model's tokenizer and its view of requests, from a worker. So only the station loads the model's libraries."""
+"""A real model's tokenizer and its view of requests, from a worker. So only the parent loads the model's libraries."""
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
@@ -9,14 +9,14 @@ from draftcell.models.memo import Memo
 from draftcell.models.text import ChatMessage, Text, Tool
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
-from draftcell.server.station.channel import Channel, WaitingChannel
+from draftcell.server.hub.channel import Channel, WaitingChannel
 
 
-class StationText:
+class ParentText:
     """Fills `Text`."""
 
-    def __init__(self, station: WaitingChannel) -> None:
-        self._ask = partial(station.ask, "text")
+    def __init__(self, parent: WaitingChannel) -> None:
+        self._ask = partial(parent.ask, "text")
         self.tokenizer: int = self._ask("tokenizer")
         self.controls: Mapping[str, int] = self._ask("controls")
         self.stop_strings: tuple[str, ...] = self._ask("stop_strings")
@@ -34,11 +34,11 @@ class StationText:
         return cast("bytes", self._piece(token))
 
 
-class StationReader(RequestReader):
-    """It waits for the station a few times for each session, and never for a turn."""
+class ParentReader(RequestReader):
+    """It waits for the parent a few times for each session, and never for a turn."""
 
     def __init__(self, channel: Channel, waiting: WaitingChannel) -> None:
-        self.text: Text = StationText(waiting)
+        self.text: Text = ParentText(waiting)
         self._channel = channel
         self._waiting = waiting
         self._parts = Memo[tuple[bytes, Request], tuple[Part, ...]](lambda key: waiting.ask("parts", *key), MAX_SEATS)

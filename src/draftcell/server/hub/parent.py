@@ -1,4 +1,4 @@
-"""The station's own process: it starts what its workers share, keeps them running, and stops with them."""
+"""The parent's own process: it starts what its workers share, keeps them running, and stops with them."""
 
 import asyncio
 import contextlib
@@ -29,14 +29,14 @@ from draftcell.server.crowding import follow_crowding
 from draftcell.server.front import SHARED
 from draftcell.server.front.port import PhonePort
 from draftcell.server.front.wire import Options
+from draftcell.server.hub.admin import parent_app
+from draftcell.server.hub.brief import Brief
+from draftcell.server.hub.erasures import SharedErasures
+from draftcell.server.hub.life import Life
+from draftcell.server.hub.peer_links import Caller, HeldLinks
+from draftcell.server.hub.plan import count_fronts
 from draftcell.server.keeper import Keeper
 from draftcell.server.signals import Signals
-from draftcell.server.station.admin import station_app
-from draftcell.server.station.brief import Brief
-from draftcell.server.station.erasures import SharedErasures
-from draftcell.server.station.life import Life
-from draftcell.server.station.peer_links import Caller, HeldLinks
-from draftcell.server.station.plan import count_fronts
 from draftcell.server.stopping import ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
@@ -51,7 +51,7 @@ MOST_FAILED_STARTS = 3  # in a row, after which the whole server ends, as one wi
 WHOLE_WITHIN_S = 3.0
 
 
-class Station:
+class Parent:
     """Owns the workers, the fronts and the verifier."""
 
     verifier: Verifier
@@ -92,7 +92,7 @@ class Station:
         await asyncio.gather(*(front.publish(self._fleet, texts) for front in self.fronts))
         self._tell_all("published", self.fronts[0].files)
         stack.callback(self.keeper.follow(config, self._store, self.reload).cancel)
-        port_of_admin = admin_port(station_app(self), config.host, config.server.admin_port, config.security)
+        port_of_admin = admin_port(parent_app(self), config.host, config.server.admin_port, config.security)
         await stack.enter_async_context(port_of_admin)
         url = self._fleet.phone_url(config.server)
         logger.info("%s: listening for phones at %s, with %d workers", self._name, url, len(self.lives))
@@ -138,7 +138,7 @@ class Station:
         raise UserError("it is stopping" if self.ending else "one of its workers is starting, so try again")
 
     async def reload(self, fleet: Fleet) -> str:
-        """The first worker's last check is to have the station take the file on. So a bad file changes nothing."""
+        """The first worker's last check is to have the parent take the file on. So a bad file changes nothing."""
         first, *others = await self.whole()
         async with self._changing:
             self._taken_on = False
@@ -250,8 +250,8 @@ class Station:
             life.process.wait()
 
 
-async def run_station(config: Config, workers: Workers, keeper: Keeper, signals: Signals) -> None:
+async def run_parent(config: Config, workers: Workers, keeper: Keeper, signals: Signals) -> None:
     async with contextlib.AsyncExitStack() as stack:
-        station = Station(config, workers, keeper, stack)
-        await station.start(signals)
-        await station.until_stopped(signals)
+        parent = Parent(config, workers, keeper, stack)
+        await parent.start(signals)
+        await parent.until_stopped(signals)

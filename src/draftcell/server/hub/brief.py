@@ -16,10 +16,10 @@ from draftcell.verifier.shared import Facts
 class Brief:
     launch: Launch
     fleet: Fleet  # the one in force, since the file may have been edited and not reloaded
-    model: ModelSettings  # as the station loaded it
+    model: ModelSettings  # as the parent loaded it
     workers: Workers
     number: int
-    offset_s: float  # of the station's clock
+    offset_s: float  # of the parent's clock
     facts: Facts
     terms: Terms
     lineage: Lineage

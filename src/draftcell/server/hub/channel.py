@@ -1,4 +1,4 @@
-"""Calls between a station and a worker. Only those two hold the socket, so what comes on it is trusted."""
+"""Calls between a parent and a worker. Only those two hold the socket, so what comes on it is trusted."""
 
 import asyncio
 import inspect

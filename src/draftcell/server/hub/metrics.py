@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from prometheus_client.registry import Collector
 
 if TYPE_CHECKING:
-    from draftcell.server.station.station import Station
+    from draftcell.server.hub.parent import Parent
 
 OF_THE_SERVER: dict[str, Callable[[float, float], float]] = {
     "draftcell_healthy": min,
@@ -42,19 +42,19 @@ class Joined(Collector):
                 samples.append(sample)
 
 
-async def joined_metrics(texts: dict[int, str], station: "Station") -> bytes:
+async def joined_metrics(texts: dict[int, str], parent: "Parent") -> bytes:
     joined = Joined()
     for number, text in texts.items():
         for family in text_string_to_metric_families(text):
             joined.add(family, {"worker": str(number)}, "draftcell_worker_" * family.name.startswith("process_"))
             await asyncio.sleep(0)  # this loop feeds the verifier
-    for number, front in enumerate(station.fronts):
+    for number, front in enumerate(parent.fronts):
         for family in ProcessCollector("draftcell_front", partial(int, front.pid), registry=None).collect():
             joined.add(family, {"front": str(number)})
     for family in (
         *ProcessCollector(registry=None).collect(),
-        GaugeMetricFamily("draftcell_workers_missing", "Workers that gave no answer.", len(station.lives) - len(texts)),
-        CounterMetricFamily("draftcell_workers_replaced", "Workers that ended or hung.", station.replaced),
+        GaugeMetricFamily("draftcell_workers_missing", "Workers that gave no answer.", len(parent.lives) - len(texts)),
+        CounterMetricFamily("draftcell_workers_replaced", "Workers that ended or hung.", parent.replaced),
     ):
         joined.add(family, {})
     return generate_latest(joined)

@@ -1,4 +1,4 @@
-"""One life of one worker, as the station sees it."""
+"""One life of one worker, as the parent sees it."""
 
 import asyncio
 import socket
@@ -12,15 +12,15 @@ import msgspec
 from draftcell.models.base import Part
 from draftcell.protocol.phone import File, Request
 from draftcell.server.front.wire import encode
+from draftcell.server.hub import WORKER
+from draftcell.server.hub.channel import Channel
+from draftcell.server.hub.peer_links import HeldLinks
 from draftcell.server.keeper import Order
-from draftcell.server.station import WORKER
-from draftcell.server.station.channel import Channel
-from draftcell.server.station.peer_links import HeldLinks
 from draftcell.settings import Fleet
 from draftcell.verifier.messages import Demand, Slice
 
 if TYPE_CHECKING:
-    from draftcell.server.station.station import Station
+    from draftcell.server.hub.parent import Parent
 
 decode = msgspec.msgpack.Decoder(Slice).decode
 
@@ -28,14 +28,14 @@ decode = msgspec.msgpack.Decoder(Slice).decode
 class Life:
     """Owns the process and its sockets."""
 
-    def __init__(self, station: "Station", number: int, fronts: int) -> None:
+    def __init__(self, parent: "Parent", number: int, fronts: int) -> None:
         self.number = number
-        self.channel = Channel(calls := Calls(station, self))
+        self.channel = Channel(calls := Calls(parent, self))
         self.peers = HeldLinks(self.channel)
         self.started = False  # it has a node, which other servers may call
         self.admin_port = 0  # until it takes phones
-        self.silent_s = 0.0  # while the station itself was running
-        self._station = station
+        self.silent_s = 0.0  # while the parent itself was running
+        self._parent = parent
         self._questions = Channel(calls)
         self._joined = False
         self._sockets, theirs = zip(*(socket.socketpair() for _ in range(3 + 2 * fronts)), strict=True)
@@ -45,15 +45,15 @@ class Life:
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=files)
 
     async def start(self) -> None:
-        station = self._station
+        parent = self._parent
         await self.channel.open(self._sockets[0])
         await self._questions.open(self._sockets[1])
         tell = self.channel.tell
-        station.owner.join(self.number, lambda done: tell("verified", encode(done)), lambda at: tell("invite", at))
-        self._joined, brief = True, station.brief(self.number)
+        parent.owner.join(self.number, lambda done: tell("verified", encode(done)), lambda at: tell("invite", at))
+        self._joined, brief = True, parent.brief(self.number)
         await self.channel.ask("start", brief)
         self.started = True
-        self.channel.tell("erased", station.erasures.known[len(brief.erasures) :])
+        self.channel.tell("erased", parent.erasures.known[len(brief.erasures) :])
 
     async def open(self, desks: list[socket.socket]) -> None:
         port = await self.channel.ask("open")
@@ -69,7 +69,7 @@ class Life:
         self.peers.close()
         await self.channel.closed.wait()
         if self._joined:
-            self._station.owner.leave(self.number)
+            self._parent.owner.leave(self.number)
         (life := self._sockets[2]).setblocking(False)
         await asyncio.get_running_loop().sock_recv(life, 1)
         await asyncio.to_thread(self.process.wait)
@@ -78,18 +78,18 @@ class Life:
 
 
 class Calls:
-    """What a worker may ask of the station."""
+    """What a worker may ask of the parent."""
 
-    def __init__(self, station: "Station", life: Life) -> None:
-        self._station = station
+    def __init__(self, parent: "Parent", life: Life) -> None:
+        self._parent = parent
         self._life = life
 
     def submit(self, data: bytes) -> None:
-        self._station.owner.submit(self._life.number, decode(data))
+        self._parent.owner.submit(self._life.number, decode(data))
 
     def demand(self, demand: Demand) -> None:
         self._life.silent_s = 0.0
-        self._life.channel.tell("adopt", self._station.owner.terms(self._life.number, demand))
+        self._life.channel.tell("adopt", self._parent.owner.terms(self._life.number, demand))
 
     def peer_send(self, number: int, data: bytes) -> None:
         if (link := self._life.peers.links.get(number)) is not None:
@@ -100,28 +100,28 @@ class Calls:
             link.close(reason)
 
     async def save_erasures(self, packed: bytes) -> None:
-        await self._station.erasures.save(packed)
+        await self._parent.erasures.save(packed)
 
     async def obey(self, order: Order, body: bytes) -> str:
-        return await self._station.keeper.obey(order, body)
+        return await self._parent.keeper.obey(order, body)
 
     async def take_on(self, fleet: Fleet) -> dict[str, File]:
-        return await self._station.take_on(fleet)
+        return await self._parent.take_on(fleet)
 
     def text(self, name: str, *arguments: object) -> object:
-        found = getattr(self._station.verifier.text, name)
+        found = getattr(self._parent.verifier.text, name)
         return found(*arguments) if arguments else found
 
     def objection(self, request: Request) -> str:
-        return self._station.verifier.objection(request)
+        return self._parent.verifier.objection(request)
 
     def at_hand(self, request: Request) -> bool:
-        return self._station.verifier.at_hand(request)
+        return self._parent.verifier.at_hand(request)
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        return self._station.verifier.parts(session, request)
+        return self._parent.verifier.parts(session, request)
 
     def vet(self, request: Request) -> asyncio.Future[tuple[str, float]]:
         answer = asyncio.Future[tuple[str, float]]()
-        self._station.verifier.vet(request, lambda problem, seconds: answer.set_result((problem, seconds)))
+        self._parent.verifier.vet(request, lambda problem, seconds: answer.set_result((problem, seconds)))
         return answer

@@ -1,4 +1,4 @@
-"""Links that other servers open. The station holds each, and passes its messages to the worker that it asks for."""
+"""Links that other servers open. The parent holds each, and passes its messages to the worker that it asks for."""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -8,13 +8,13 @@ import msgspec
 
 from draftcell.ports import Link, Receiver
 from draftcell.protocol.greeting import greetings
-from draftcell.server.station.channel import Channel
+from draftcell.server.hub.channel import Channel
 
 RESTARTING = "that worker is starting again"
 
 
 class HeldLinks:
-    """The station's end. It owns the sockets that lead to one life of one worker."""
+    """The parent's end. It owns the sockets that lead to one life of one worker."""
 
     def __init__(self, channel: Channel) -> None:
         self.channel = channel

@@ -1,4 +1,4 @@
-"""The admin port of a server with workers. They judge each caller's token, and the station joins their answers."""
+"""The admin port of a server with workers. They judge each caller's token, and the parent joins their answers."""
 
 import asyncio
 from collections.abc import AsyncIterator
@@ -13,11 +13,11 @@ from aiohttp.typedefs import Handler
 from draftcell.errors import UserError
 from draftcell.protocol.admin import Concern, Erased, ServerStatus
 from draftcell.server.admin import CELL
-from draftcell.server.station.life import Life
-from draftcell.server.station.metrics import joined_metrics
+from draftcell.server.hub.life import Life
+from draftcell.server.hub.metrics import joined_metrics
 
 if TYPE_CHECKING:
-    from draftcell.server.station.station import Station
+    from draftcell.server.hub.parent import Parent
 
 SILENT_S = 0.5  # after which a worker is left out of what is read, so that the other cells still show
 READ_WITHIN_S = 1.5
@@ -28,9 +28,9 @@ NO_ANSWER = "one of its workers does not answer, so try again\n"
 statuses = msgspec.json.Decoder(ServerStatus)
 
 
-class StationAdmin:
-    def __init__(self, station: "Station") -> None:
-        self._station = station
+class ParentAdmin:
+    def __init__(self, parent: "Parent") -> None:
+        self._parent = parent
 
     async def connected(self, app: web.Application) -> AsyncIterator[None]:
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as self._http:
@@ -46,13 +46,13 @@ class StationAdmin:
         answers = await self._read(request)
         if (answer := _worst(answers)).status == web.HTTPOk.status_code:
             texts = {number: _body(each).decode() for number, each in answers.items()}
-            answer.body = await joined_metrics(texts, self._station)
+            answer.body = await joined_metrics(texts, self._parent)
         return answer
 
     async def command(self, request: web.Request) -> web.Response:
         answers = await self._change(request)
         if request.path == "/drain" and _worst(answers).status == web.HTTPOk.status_code:
-            self._station.draining = request.method == "POST"
+            self._parent.draining = request.method == "POST"
         return self._joined_status(answers)
 
     async def erase(self, request: web.Request) -> web.Response:
@@ -90,7 +90,7 @@ class StationAdmin:
             return ours
 
     def _answering(self) -> list[Life]:
-        ready = [life for life in self._station.lives if life.admin_port]
+        ready = [life for life in self._parent.lives if life.admin_port]
         if not ready:
             raise web.HTTPServiceUnavailable(text=NO_ANSWER)
         return [life for life in ready if life.silent_s < SILENT_S] or ready
@@ -100,7 +100,7 @@ class StationAdmin:
             cell = int(request.match_info.get("cell") or request.query.get("cell", ""))
         except ValueError:
             return self._answering()[0]
-        if not (life := self._station.lives[self._station.workers.of(cell)]).admin_port:
+        if not (life := self._parent.lives[self._parent.workers.of(cell)]).admin_port:
             raise web.HTTPServiceUnavailable(text=NO_ANSWER)
         return life
 
@@ -115,7 +115,7 @@ class StationAdmin:
 
     async def _change(self, request: web.Request) -> dict[int, web.Response]:
         await request.read()
-        lives = await self._station.whole()
+        lives = await self._parent.whole()
         return dict(enumerate(await asyncio.gather(*(self._ask(life, request) for life in lives))))
 
     async def _ask(self, life: Life, request: web.Request) -> web.Response:
@@ -137,21 +137,21 @@ class StationAdmin:
         return answer
 
     def _join(self, parts: dict[int, ServerStatus]) -> ServerStatus:
-        station, each = self._station, list(parts.values())
-        found = [concern for part in each for concern in part.concerns] + list(station.keeper.concerns())
-        for life in station.lives:
-            if life.number not in parts and not station.ending:
+        parent, each = self._parent, list(parts.values())
+        found = [concern for part in each for concern in part.concerns] + list(parent.keeper.concerns())
+        for life in parent.lives:
+            if life.number not in parts and not parent.ending:
                 found.append(Concern("stalls", f"worker {life.number} does not answer, so its cells are not shown"))
         concerns = sorted(dict.fromkeys(found), key=lambda concern: concern.rank)
         return msgspec.structs.replace(
             each[0],
-            start=station.start_id,
+            start=parent.start_id,
             draining=all(part.draining for part in each),
             problem=concerns[0].text if concerns and concerns[0].outage else "",
             cells=sorted((cell for part in each for cell in part.cells), key=lambda cell: cell.cell),
             concerns=concerns,
             # A worker that has not answered may still be needed, so a drain must not pass for finished.
-            helping=any(part.helping for part in each) or len(parts) < len(station.lives),
+            helping=any(part.helping for part in each) or len(parts) < len(parent.lives),
         )
 
 
@@ -177,8 +177,8 @@ async def _failures(request: web.Request, handler: Handler) -> web.StreamRespons
         raise web.HTTPServiceUnavailable(text=NO_ANSWER) from None
 
 
-def station_app(station: "Station") -> web.Application:
-    admin, app = StationAdmin(station), web.Application(middlewares=[_failures])
+def parent_app(parent: "Parent") -> web.Application:
+    admin, app = ParentAdmin(parent), web.Application(middlewares=[_failures])
     app.cleanup_ctx.append(admin.connected)
     app.add_routes(
         [
