@@ -1,12 +1,15 @@
 """The stand-in's KV cache. It holds only counts, and refuses any job that a real cache could not run."""
 
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from hashlib import sha256
 
 from draftcell.errors import BrokenPromiseError
-from draftcell.models.base import Job, Part
+from draftcell.models.base import Job, Part, Verdict
 from draftcell.models.memo import Memo
 from draftcell.models.standin.words import Words
-from draftcell.protocol.phone import Request, encode
+from draftcell.protocol.phone import Finish, Request, encode
 
 
 def _cut(salted: tuple[tuple[str, ...], tuple[bytes, ...]]) -> tuple[Part, ...]:
@@ -25,38 +28,39 @@ def parts(session: bytes, request: Request) -> tuple[Part, ...]:
     return (*_shared_parts((request.prefix, salts)), Part(session, Words.count(request.prompt)))
 
 
+@dataclass(slots=True)
+class Held:
+    tokens: int = 0
+    request: Request | None = None  # a session's, so that it is not cut up again
+    before: Sequence[Part] = ()
+    prompt_tokens: int = 0
+
+
 class CountingCache:
     """Owns the number of tokens held under each key."""
 
     def __init__(self) -> None:
         self.tokens = 0
-        self._held: dict[bytes, int] = {}
-        self._checked: dict[bytes, tuple[Request, tuple[Part, ...]]] = {}  # by session, to save cutting it up again
+        self._held = defaultdict[bytes, Held](Held)
 
-    def prefill(self, job: Job) -> None:
+    def run(self, job: Job, check: Callable[[Job], Verdict]) -> Verdict:
         """Raises unless all that comes before the job's tokens is held, and the whole text if it is checked."""
-        request, cut = self._checked.get(job.session, (None, ()))
-        if request is not job.request:
+        held = self._held[job.session]
+        if held.request is not job.request:
             cut = parts(job.session, job.request)
-            if job.check:
-                self._checked[job.session] = job.request, cut
-        for part in cut:
-            held = self._held.get(part.key, 0)
-            if part.key == job.session:
-                length, end = part.tokens + job.position, job.cached + job.prefill
-                if job.cached > held or end > length or (job.check and end < length):
-                    break
-                if end != held:
-                    self.add(part.key, end - held)
-                return
-            if held < part.tokens:
-                break
-        raise BrokenPromiseError(f"a job for {job.session.hex()} needs text that this verifier does not hold")
-
-    def add(self, key: bytes, tokens: int) -> None:
-        self._held[key] = self._held.get(key, 0) + tokens
-        self.tokens += tokens
+            place = [part.key for part in cut].index(job.session)
+            held.before, held.prompt_tokens = cut[:place], cut[place].tokens
+            held.request = None if cut[place + 1 :] else job.request
+        length, end = held.prompt_tokens + job.position, job.cached + job.prefill
+        lacking = job.cached > held.tokens or (end != length and (job.check or end > length))
+        for part in held.before:
+            lacking = lacking or self._held[part.key].tokens < part.tokens
+        if lacking:
+            raise BrokenPromiseError(f"a job for {job.session.hex()} needs text that this verifier does not hold")
+        verdict = check(job) if job.check else Verdict([], Finish.NOT_YET)
+        end += len(verdict.tokens)
+        self.tokens, held.tokens = self.tokens + end - held.tokens, end
+        return verdict
 
     def drop(self, key: bytes) -> None:
-        self.tokens -= self._held.pop(key, 0)
-        self._checked.pop(key, None)
+        self.tokens -= self._held.pop(key, Held()).tokens

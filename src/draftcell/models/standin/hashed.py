@@ -101,7 +101,7 @@ class HashVerifier(RequestReader):
     def submit(self, jobs: list[Job], done: Callable[[Verified], object]) -> None:
         cost = self._settings
         tokens = len(jobs) + sum([len(job.draft) for job in jobs])
-        prefilled = sum(job.prefill for job in jobs) if self.cache_tokens else 0
+        prefilled = sum([job.prefill for job in jobs]) if self.cache_tokens else 0
         if tokens + prefilled > self.max_batch_tokens:
             raise BrokenPromiseError(f"a batch has {tokens + prefilled} tokens, of {self.max_batch_tokens} at most")
         took_ms = cost.fixed_ms + cost.per_sequence_ms * len(jobs) + cost.per_token_ms * tokens
@@ -122,10 +122,11 @@ class HashVerifier(RequestReader):
 
     def _run(self, jobs: list[Job], done: Callable[[Verified], object], start: float, end: float) -> None:
         """The hashing is part of the batch's time, and its verdicts come out at the end."""
+        run, check, check_to_stop = self._cache.run, self._check, self._check_to_stop
         if self.cache_tokens:
-            verdicts = [self._run_cached(job) for job in jobs]
+            verdicts = [run(job, check_to_stop if job.request.stop else check) for job in jobs]
         else:
-            verdicts = [self._check_to_stop(job) if job.request.stop else self._check(job) for job in jobs]
+            verdicts = [check_to_stop(job) if job.request.stop else check(job) for job in jobs]
         while len(self._states) > CACHED_SESSIONS:
             del self._states[next(iter(self._states))]
         cached = self._cache.tokens
@@ -140,14 +141,6 @@ class HashVerifier(RequestReader):
         if self._runs:
             self._clock.call_at(verified.end, self._runs[0])
         done(verified)
-
-    def _run_cached(self, job: Job) -> Verdict:
-        self._cache.prefill(job)
-        if not job.check:
-            return Verdict([], Finish.NOT_YET)
-        verdict = self._check_to_stop(job) if job.request.stop else self._check(job)
-        self._cache.add(job.session, len(verdict.tokens))
-        return verdict
 
     def _check_to_stop(self, job: Job) -> Verdict:
         return stops_of(self.text, job.request.stop).cut(job, self._check(job))
