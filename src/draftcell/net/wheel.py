@@ -82,4 +82,5 @@ class Wheel(RealClock):
         while order and not any(map(_callback, self._slots[order[0]])):
             del self._slots[heappop(order)]  # no wake-up for timers that were cancelled
         self._turning = False
-        self._arm()
+        if not order or order[0] > time.monotonic() / self._slot_s:  # or else the last expiry wakes the loop again
+            self._arm()

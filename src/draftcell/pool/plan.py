@@ -38,7 +38,7 @@ def make_plan(before: Snapshot) -> Plan:
     slow, heirs = _heirs(pool)
     failover, move = risks.primary_lost(pool, heirs), risks.planned_move(pool, heirs)
     lost, second = risks.helpers_lost(pool), risks.heirs_lost(pool, heirs)
-    exposed = np.isin(pool.rows, [row for row, risk in lost.items() if not risk.fits])
+    exposed = np.array([row in lost and not lost[row].fits for row in range(len(pool.rows))])
     safe = pool.staying & (~exposed & ~exposed[HOME] | (pool.rows == HOME))
     invited = safe & pool.lenders & (pool.may_host | pool.leaving[HOME]) & (pool.overload_s(pool.sessions) == 0)
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, replace
 from functools import cached_property
 from math import inf
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,6 +13,16 @@ from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
+
+
+class Lack(NamedTuple):
+    """What the heirs lack of a snapshot's texts."""
+
+    texts: int
+    tokens: float
+    longest: int
+    rests: Floats  # by heir, of the texts that it has begun
+    wholes: Floats  # those texts' lengths
 
 
 @dataclass(frozen=True)
@@ -25,6 +36,7 @@ class Risk:
     aim_s: float = inf  # to which copies keep it
     inherited: int = 0  # sessions whose turns the heirs would share, if the risk is to hold while they are there
     newcomers: tuple[int, ...] = ()  # the cold tokens of each that has been admitted since the snapshot
+    counted: Lack | None = None  # before the first of those, so that no admission goes through every text
 
     @property
     def fits(self) -> bool:
@@ -36,12 +48,13 @@ class Risk:
         return self.prefill_s > MARGIN * self.most_s
 
     def admitting(self, cold: int) -> "Risk":
-        return replace(self, inherited=self.inherited and self.inherited + 1, newcomers=(*self.newcomers, cold))
+        inherited, lack = self.inherited and self.inherited + 1, self.lack if self.heirs.any() else None
+        return replace(self, inherited=inherited, newcomers=(*self.newcomers, cold), counted=lack)
 
     @property
     def each(self) -> float:
         """Of the inherited sessions, for an heir."""
-        return self.inherited / max(int(self.heirs.sum()), 1)
+        return self.inherited / max(int(np.count_nonzero(self.heirs)), 1)
 
     @property
     def kept(self) -> Floats:
@@ -69,22 +82,29 @@ class Risk:
         return np.where(self.texts & (rates > 0), self.rates.sum() / rates.clip(1e-9), 0.0)
 
     @cached_property
+    def lack(self) -> Lack:
+        if self.counted is not None:
+            return self.counted
+        columns = np.flatnonzero(self.weights * self.pool.admitted)
+        cold, whole = self.pool.cold[self.heirs][:, columns], self.pool.whole[columns]
+        least, best = cold.min(axis=0), cold.argmin(axis=0)
+        rests, wholes = (np.bincount(best, each * (least < whole), len(cold)).astype(float) for each in (least, whole))
+        return Lack(len(columns), float(least @ self.weights[columns]), least.max(initial=0), rests, wholes)
+
+    @cached_property
     def prefill_s(self) -> float:
         """The heirs share the work, but not one text, and a text's rest is quick only where its beginning is."""
         pool, heirs = self.pool, self.heirs
         if not heirs.any():  # a standby's verifier may start again, empty and like the primary's
             tokens = pool.whole[pool.admitted].sum() + sum(self.newcomers)
             return float(tokens / prefill_rate(pool.speeds[HOME], self.inherited, full=True)) * (self.inherited > 0)
-        columns = np.flatnonzero(self.weights * pool.admitted)
-        cold, whole, rates = pool.cold[heirs][:, columns], pool.whole[columns], self.rates[heirs]
-        least, best, start_s = cold.min(axis=0), cold.argmin(axis=0), pool.prefixes[heirs] / rates
-        tokens = least @ self.weights[columns] + sum(self.newcomers)
+        lack, rates = self.lack, self.rates[heirs]
+        tokens, start_s = lack.tokens + sum(self.newcomers), pool.prefixes[heirs] / rates
         order = start_s.argsort()
         together_s = ((tokens + (start_s * rates)[order].cumsum()) / rates[order].cumsum()).min()
-        longest_s = (start_s + max(least.max(initial=0), *self.newcomers, 0) / rates).min()
-        rests, wholes = (np.bincount(best, each * (least < whole), len(rates)) for each in (least, whole))
-        alone_s = np.minimum(rests / rates, wholes / rates.sum()).max()
-        return float(max(together_s, longest_s, alone_s, self.lag_s)) if len(columns) or self.newcomers else 0.0
+        longest_s = (start_s + max((lack.longest, *self.newcomers)) / rates).min()
+        alone_s = np.minimum(lack.rests / rates, lack.wholes / rates.sum()).max()
+        return float(max(together_s, longest_s, alone_s, self.lag_s)) if lack.texts or self.newcomers else 0.0
 
 
 def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:

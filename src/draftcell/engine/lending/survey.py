@@ -21,15 +21,17 @@ class Survey:
     def __init__(self, placement: Placement, helpers: list[Helper], around: Surroundings, successor: str, now: float):
         texts, stocks = list(placement.texts.values()), [placement.own, *(helper.stock for helper in helpers)]
         self.helpers, self.seats = helpers, np.array(list(placement.texts), dtype=np.int64)
-        shared, users, seats = {text.entry.parent: text.shared for text in texts}, Counter[Entry](), self.seats
-        for parent, count in Counter(text.entry.parent for text in texts).items():
+        parents, users, seats = [text.entry.parent for text in texts], Counter[Entry](), self.seats
+        last = dict(zip(parents, range(len(texts)), strict=True))  # the column of each one's last text
+        shared = {parent: texts[column].shared for parent, column in last.items()}
+        for parent, count in Counter(parents).items():
             users.update(dict.fromkeys(shared[parent], count))
         self._common = {part for part, count in users.items() if count > 1 and (part.common or not part.parent)}
         self._held = [set(stock.prefixes) for stock in stocks]
         private = {parent: [part for part in parts if part not in self._common] for parent, parts in shared.items()}
         before = {parent: sum(part.tokens for part in parts) for parent, parts in private.items()}
-        sizes = [(len(t.tokens), t.entry.tokens + before[t.entry.parent], t.longest) for t in texts]
-        self.reply, prompt, longest = np.array(sizes, dtype=np.int64).reshape(-1, 3).T
+        self.reply, longest = np.array([[len(t.tokens) for t in texts], [t.longest for t in texts]], np.int64)
+        prompt = np.array([text.entry.tokens + before[text.entry.parent] for text in texts], np.int64)
         whole = np.maximum(prompt + self.reply, 1)
 
         cold = np.tile(whole, (len(stocks), 1))
@@ -39,7 +41,7 @@ class Survey:
             text = texts[column]
             cold[HOME, column] = min(text.missing(), whole[column])
             rank[HOME, column] = text.rank if placement.prefill.queue.holds(text) else Rank.NONE
-        parts = {p.key: (column, p.tokens) for column, t in enumerate(texts) for p in private[t.entry.parent]}
+        parts = {p.key: (column, p.tokens) for parent, column in last.items() for p in private[parent]}
         for row, helper in enumerate(helpers, start=1):
             for column, tokens in map(parts.__getitem__, self._held[row] & parts.keys()):
                 cold[row, column] -= tokens
