@@ -23,7 +23,7 @@ The primary's status names the version, and a phone fetches it when its app next
 Fetching costs one round trip after a change. The bench's first-token times include that, as `waited_s`; measured from the `ask` event alone, p99 is 0.06 s less.
 
 A phone with no drafter gets a mark in place of the text, which works in any chat template. It counts only in the first block after a named prefix, since otherwise a rider could type one.
-Such a phone cannot upload the text, so a move before its admission ends in `unknown_notice`. Fetching the version from the old cell would mend that, and was not built.
+Such a phone cannot upload the text, so after a move [the new cell fetches it](bugs/notice-is-unknown-after-a-move.md).
 
 ## One rule for the cache
 

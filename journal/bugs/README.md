@@ -10,7 +10,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | open | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
-| [A phone with no drafter loses its request if it moves before admission](notice-is-unknown-after-a-move.md) | open | [designing notices](../notices.md#phones-fetch-it) |
 | [Notices that keep changing keep a cell from its home](notices-keep-a-cell-from-home.md) | open | `chaos`, seed 384 of the fleet `notices` |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
@@ -225,3 +224,4 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [`drain --erase` could delete the last copy of a removed cell](drain-erased-a-removed-cell.md) | fixed | `chaos` |
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
+| [A phone with no drafter lost its request if it moved before admission](notice-is-unknown-after-a-move.md) | fixed | [designing notices](../notices.md#phones-fetch-it) |

@@ -1,17 +1,24 @@
-# A phone with no drafter loses its request if it moves before admission
+# A phone with no drafter lost its request if it moved before admission
 
-State: open
+State: fixed
 
 Found by: [designing notices](../notices.md#phones-fetch-it)
 
-## How it shows
+## How it showed
 
-A request that begins with its station's notice ends in `unknown_notice` if the rider changes station before being admitted. The app must fetch the new notice and ask again.
+A request that began with its station's notice ended in `unknown_notice` if the rider changed station before being admitted.
 
-## What causes it
+## What caused it
 
-A phone with no drafter is not sent the notice's text, so it sends a mark that only the old cell can fill in. Fetching that version from the old cell would mend it, and was not built.
+A phone with no drafter is not sent the notice's text, so it sends a mark, which only the old cell could fill in.
+
+## The fix
+
+A version is now the notice's hash and its cell's number, so neither client had to change. A notice is saved as a session is, so the new cell fetches it as it would a rider's reply. It keeps the last 32 in memory, which serves a whole train, and saves none.
+The text is then the rider's own, and is prefilled as such. If the old cell does not answer in about a second, the phone still gets `unknown_notice`, since asking with the new station's notice beats waiting.
+
+Putting the new station's notice in its place would have been simpler, but would change a request that the app has already made.
 
 ## The test
 
-`test_a_phone_with_no_drafter_keeps_its_notice_if_it_moves_before_it_is_admitted` in `tests/sim/test_notices.py` is expected to fail.
+`tests/sim/test_notices.py` moves such a phone, and tries marks that name a rider's session or no cell.

@@ -161,6 +161,7 @@ def test_a_phone_is_sent_its_own_cells_text_once_and_only_if_it_wants_it():
     sim.watch.listeners.append(lambda machine, message: sent.append(message))
     old, app = Probe(sim, prefixes=0), App(sim)
     notice = publish(sim, CLOSED, TOOLS)
+    notice = replace(notice, version=notice.version + "0" * 8)  # of cell 0
     assert app.notice() == replace(notice, text=None)
     sim.run_for(40)
     posted = [message for message in sent if isinstance(message, wire.Posted)]
@@ -310,7 +311,6 @@ def test_a_cell_returns_to_a_home_whose_notices_keep_changing():
     sim.settle()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="notice-is-unknown-after-a-move.md")
 def test_a_phone_with_no_drafter_keeps_its_notice_if_it_moves_before_it_is_admitted():
     sim = fleet(CACHED, {"count": 1, "join_s": 900}, {"cell": 1, "count": 1, "join_s": 900})
     notice, app = publish(sim, CLOSED), App(sim)
@@ -318,3 +318,12 @@ def test_a_phone_with_no_drafter_keeps_its_notice_if_it_moves_before_it_is_admit
     app.handset.station = sim.stations[1]
     app.phone.move(cell_urls(sim.fleet, 1), 1)
     assert app.reply() == target(chat(notice)), app.error.code
+
+
+@pytest.mark.parametrize("cell", [0, 1, 7, 2**32 - 1])
+def test_a_mark_that_no_cell_can_fill_in_is_an_error_and_cannot_name_a_session(cell):
+    sim = fleet(CACHED, {"count": 1, "join_s": 900}, {"cell": 1, "count": 1})
+    sim.run_for(3)
+    app = App(sim)
+    app.ask(notices.Notice(f"{events(sim, 'admit')[-1]['session']}{cell:08x}", None))
+    assert app.reply() == [] and app.error.code == "unknown_notice" and sim.now_s < 6

@@ -111,7 +111,7 @@ class Cell:
 
     @property
     def _notice(self) -> str:
-        return self.service.session_manager.board.current.version if self.service and self.serving else ""
+        return self.service.session_manager.board.version if self.service and self.serving else ""
 
     def dark(self, before: peer.Record) -> bool:
         """It has had a recovery since that record, or counts on this server and has no primary that it hears."""

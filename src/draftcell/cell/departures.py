@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from draftcell.cell.service import Resources, Service
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Fetch, Fetched
+from draftcell.protocol.peer import OPERATOR, Fetch, Fetched
 from draftcell.protocol.phone import Resume
 from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
@@ -49,6 +49,7 @@ class Departures:
                 service.session_manager.moved_away(fetch.phone, fetch.session, now)
                 doubt = service.primary.doubt
                 sure = doubt.sure(fetch.phone, fetch.session, self._context.copy.table.get(fetch.session))
+                sure |= fetch.phone == OPERATOR  # a notice is named by its hash
                 if fetch.doubting or not sure:
                     doubt.hold(fetch.phone, Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash), now)
                 service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch, sure))

@@ -27,7 +27,7 @@ async def notice(node: Node, credentials: Credentials, request: web.Request) -> 
         if (board := node.board(cell)) is not None:
             if saved is not None:
                 await _publish(board, saved)
-            answer = msgspec.json.encode(board.current)
+            answer = msgspec.json.encode(msgspec.structs.replace(board.current, version=board.version))
         elif "here" in request.query:
             raise AdminError(f"it is not serving cell {cell}")
         else:

@@ -5,6 +5,7 @@ replicated, merged and expired as any other. The current one is that of the high
 primary keeps touching it. Phones hear of it once it is saved and prefilled.
 """
 
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -38,11 +39,13 @@ class Arrival(NamedTuple):
 class Board:
     """Owns the version that phones are told of, and those on their way to that."""
 
-    def __init__(self, scheduler: CellScheduler, openings: Openings) -> None:
+    def __init__(self, scheduler: CellScheduler, openings: Openings, cell: int) -> None:
         self.current = Notice()
         self.openings = openings
         self.closed = False  # with its epoch
         self.tell_helpers: Callable[[Request], object] = lambda request: None
+        self._cell = cell
+        self._brought: deque[Notice] = deque(maxlen=VERSIONS_KEPT)  # of other cells, by riders who moved as they asked
         self._scheduler = scheduler
         self._table = scheduler.primary.table
         self._ahead = scheduler.placement.prefill.ahead
@@ -50,6 +53,11 @@ class Board:
         self._latest: Session | None = None
         self._stale = True  # another copy may have brought versions
         self._arrivals: list[Arrival] = []
+
+    @property
+    def version(self) -> str:
+        """For phones. It names this cell too, so that the next one can fetch the text."""
+        return self.current.version and f"{self.current.version}{self._cell:08x}"
 
     def publish(self, saved: str, done: Callable[[str], object]) -> None:
         """`done` gets the model's objection, or nothing once phones are being told. A lost primary never calls it."""
@@ -60,14 +68,18 @@ class Board:
     def posted(self, with_text: bool) -> bytes:
         notice = self.current
         text = notice.text if with_text or not notice.text else None
-        return encode(Posted(notice.version, text, json(notice.tools).decode()))
+        return encode(Posted(self.version, text, json(notice.tools).decode()))
 
     def find(self, version: str) -> Notice | None:
         """A request names it, so it is kept for that request's retries too."""
         if (session := self._table.get(bytes.fromhex(version))) is None or session.head.phone != OPERATOR:
-            return None
+            return next((notice for notice in self._brought if notice.version == version), None)
         self._keep(session)
         return self.current if version == self.current.version else notices.read(session.head.request.prompt)
+
+    def brought(self, saved: str) -> None:
+        if (notice := notices.read(saved)) not in self._brought:
+            self._brought.append(notice)
 
     def adopted(self, pieces: list[Piece]) -> None:
         self._stale |= any(piece.head is not None and piece.head.phone == OPERATOR for piece in pieces)

@@ -31,7 +31,7 @@ from draftcell.sessions.texts import by_digest
 
 STORED_ONCE_S = 60  # the span of a file of sessions at the usual retention. Each file has its own copy of a block.
 
-MARKED = re.compile(NOTICE_MARK + "([0-9a-f]{24})")
+MARKED = re.compile(NOTICE_MARK + "([0-9a-f]{24})([0-9a-f]{8})?")  # its hash, and its cell
 
 Charge = Callable[[float], object]  # takes seconds of the server
 
@@ -46,6 +46,10 @@ class UnknownNoticeError(MissingTextError):
     """The phone has only the version, so it cannot send more."""
 
     code = "unknown_notice"
+
+    def __init__(self, name: bytes, cell: int | None) -> None:
+        super().__init__("that notice has expired, or its cell is out of reach; ask with the current one")
+        self.name, self.cell = name, cell
 
 
 class Composer:
@@ -96,7 +100,7 @@ class Composer:
         if mark := MARKED.search(block := blocks[place]):
             charge(REQUEST_S)
             if (notice := self.find_notice(mark[1])) is None:
-                raise UnknownNoticeError("that notice is another cell's, or has expired; ask with the current one")
+                raise UnknownNoticeError(bytes.fromhex(mark[1]), int(mark[2], 16) if mark[2] else None)
             blocks[place] = block[: mark.start()] + self.openings.escaped(notice) + block[mark.end() :]
             charge(len(blocks[place]) * READ_BYTE_S)
         return blocks

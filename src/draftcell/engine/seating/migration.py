@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import Seat
-from draftcell.protocol.peer import Fetch, Fetched, Piece
-from draftcell.protocol.phone import Resume
+from draftcell.protocol.peer import OPERATOR, Fetch, Fetched, Piece
+from draftcell.protocol.phone import Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
@@ -39,6 +39,11 @@ class Migration:
     connection: PhoneConnection
     resume: Resume
     until: float
+    ask: Ask | None = None  # if what is fetched is the notice that this request marks
+
+    @property
+    def owner(self) -> str:
+        return OPERATOR if self.ask else self.connection.phone
 
 
 class Migrations:
@@ -46,7 +51,7 @@ class Migrations:
 
     def __init__(self, context: Context, epoch: int, holders: Callable[[int], list[str]]) -> None:
         self._context = context
-        self._cell = context.cell
+        self.cell = context.cell
         self._holders = holders
         self._numbers = count(epoch << 32)
         self._migrations: dict[int, Migration] = {}
@@ -54,9 +59,11 @@ class Migrations:
 
     def origin(self, resume: Resume) -> int | None:
         """The other cell that last served it, if one did."""
-        return None if resume.from_cell == self._cell else resume.from_cell
+        return None if resume.from_cell == self.cell else resume.from_cell
 
-    def fetch(self, connection: PhoneConnection, resume: Resume, now: float, doubting: bool) -> bool:
+    def fetch(
+        self, connection: PhoneConnection, resume: Resume, now: float, doubting: bool, ask: Ask | None = None
+    ) -> bool:
         """False if there is no other cell to ask. One that the fleet file lacks may return, until its copies go."""
         if (origin := self.origin(resume)) is None:
             return False
@@ -65,9 +72,9 @@ class Migrations:
         if now > connection.origin_missed_at + self._context.copy.retention_s:
             return False
         until = now + ABSENT_S + self._context.longest_round_trip_s(holders)
-        migration = Migration(next(self._numbers), connection, resume, until)
+        migration = Migration(next(self._numbers), connection, resume, until, ask)
         self._migrations[migration.number] = self._by_connection[connection] = migration
-        fetch = Fetch(origin, resume.session, self._cell, connection.phone, migration.number, resume.position)
+        fetch = Fetch(origin, resume.session, self.cell, migration.owner, migration.number, resume.position)
         fetch.text_hash, fetch.doubting = resume.text_hash, doubting
         for name in holders:
             self._context.send(name, replace(fetch, detour=connection.move_overdue))
@@ -85,7 +92,7 @@ class Migrations:
         migration = self._migrations.get(fetched.migration)
         if migration is None:
             return None
-        if (migration.resume.session, migration.connection.phone) != (fetched.session, fetched.phone):
+        if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
         self.cancel(migration.connection)
         return migration

@@ -12,7 +12,7 @@ from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted, full
 from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import Capacity
-from draftcell.engine.seating.composer import Composer, MissingTextError
+from draftcell.engine.seating.composer import Composer, MissingTextError, UnknownNoticeError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S, Contests
 from draftcell.engine.seating.migration import Migrations
@@ -67,7 +67,7 @@ class SessionManager:
         self.open = False  # the primary has been confirmed, and is taking requests
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts = Starts(scheduler, guard, room)
-        self.board = Board(scheduler, composer.openings)
+        self.board = Board(scheduler, composer.openings, migrations.cell)
         composer.find_notice = self.board.find
         self.flush = scheduler.outbox.flush
         self.fetching = migrations.fetching
@@ -88,7 +88,7 @@ class SessionManager:
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
-        self._unread: dict[PhoneConnection, Callable[[float], None]] = {}  # resumes that wait for the tokenizer
+        self._unread: dict[PhoneConnection, Callable[[float], None]] = {}  # tried again at the next tick
         self._vetting = Vetting(scheduler.verifier)
         self._closing = False
         self._review_at = 0.0
@@ -164,8 +164,11 @@ class SessionManager:
             self._request(connection, message, now)
         self.starts.advance(now)
         for migration in self._migrations.overdue(now):
-            resume = migration.resume
-            self._refuse(migration.connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
+            connection, resume = migration.connection, migration.resume
+            if migration.ask:
+                self._ask(connection, migration.ask, now, fetched=True)
+            else:
+                self._refuse(connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
         if now >= self._review_at:
             self._review_at = now + HEARTBEAT_S
             self._admission.review(now)
@@ -254,6 +257,11 @@ class SessionManager:
         if (migration := self._migrations.answered(answer)) is None:
             return
         connection, resume = migration.connection, migration.resume
+        if migration.ask:
+            if answer.piece and answer.piece.head:
+                self.board.brought(answer.piece.head.request.prompt)
+            self._unread[connection] = partial(self._ask, connection, migration.ask, fetched=True)
+            return
         if answer.doubted:
             self._hold(connection, resume, now)
             return
@@ -354,10 +362,14 @@ class SessionManager:
         elif not self._migrations.fetch(connection, message, now, bool(self._doubt.missing)):
             self._resume(connection, message, now, gone_there=moved)
 
-    def _ask(self, connection: PhoneConnection, ask: Ask, now: float) -> None:
+    def _ask(self, connection: PhoneConnection, ask: Ask, now: float, fetched: bool = False) -> None:
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
+            if isinstance(error, UnknownNoticeError) and not fetched:
+                wanted = Resume(ask.ticket, error.name, 0, from_cell=error.cell)
+                if self._migrations.fetch(connection, wanted, now, doubting=False, ask=ask):
+                    return
             self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
         phone = connection.phone
