@@ -118,6 +118,8 @@ class Line:
 
 
 class Links:
+    """Owns which link is the primary's, and when each other server may next be dialled."""
+
     def __init__(self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: Owner) -> None:
         self.primary: Line | None = None
         self.epoch = 0  # the primary's
@@ -219,6 +221,8 @@ class Links:
             line.link.close()
         self._lines, self._aside, self._beside = {}, {}, None
 
+    # What comes down a link.
+
     def received(self, line: Line, data: bytes) -> None:
         if self._stopped:
             return
@@ -251,6 +255,8 @@ class Links:
         else:
             line.heartbeat = data
             self._learn(line, message)
+
+    # A radio that may have dropped out: links that are beside or aside.
 
     def _heard_again(self, line: Line) -> None:
         if line is self._beside:
@@ -338,6 +344,8 @@ class Links:
     def _uploading(self) -> bool:
         return bool(self.padding) or self.asking_bytes > LONG_ASK_BYTES
 
+    # Finding the primary, and losing it.
+
     def closed(self, line: Line, reason: str) -> None:
         if self._stopped or self._discard(line):
             return
@@ -363,33 +371,18 @@ class Links:
         relay_ended = line.relayed and not status.relayed
         if relay_ended and line is self._last_primary:
             self._last_primary = None  # its server may be about to serve, so the link is worth keeping
-        if opened and self.primary is None and not (self.any_open or self.epoch == status.epoch):
-            self._lost_at = line.heard_at  # the primary has yet to be dialled
-        if opened and not self.known_epoch:
-            self._guess_s = max(GUESS_S, 1.5 * (line.heard_at - line.dialled_at))
         if opened:
-            self._lookout.handshake_s = min(self._lookout.handshake_s, line.heard_at - line.dialled_at)
+            self._note_opening(line, status)
         if (replaced := self._aside.get(line.url)) is not None:
             self._discard(replaced)
         line.status = status
         self._unreached.pop(line.url, None)
         self._denied_by.discard(line.url)
-        if opened and self.primary is None:
-            self._hold_off(TAKEOVER_S)
-            for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
-                self._redial_at[first] = min(self._redial_at.get(first, 0.0), line.heard_at + REDIAL_LIKELIEST_S)
         if status.servers and status.epoch > self.known_epoch:
             self._redial_at.pop(status.servers[0], None)  # whatever was wrong with it, it has won an epoch since
         self.known_epoch = self._newest_epoch()
-        switch = status.serving and self._better(line, status)
-        if switch:
-            if line is not self._last_primary:
-                self._drop_beside()
-            self._drop_backlog(line)
-            self._drop_handshakes()
-            self._denied_by.clear()
-            self.primary, self.epoch, self.flowing = line, status.epoch, False
-            self._relay_at, self._crawling = 0.0, False
+        if switch := status.serving and self._better(line, status):
+            self._make_primary(line)
         if self.primary is not None and (switch or opened):
             gap_s = 0 if switch and replaced else SPARE_GAP_S  # it needs a spare soon, to notice the next dropout
             self._hold_off(gap_s, 0 if self.newcomer else self._spread_s)
@@ -397,15 +390,8 @@ class Links:
         elif line is self.primary and not {*listed} <= {*self._members}:
             self._hold_off(0, self._spread_s)
         if line is self.primary:
-            if switch:
-                self.pacer.clear()
-            self.padding, self.packed_ms = status.padding, status.packed_ms
-            self.pacer.follow(status)
             self._members = listed or self._members
-            if not status.serving:
-                self._lose_primary(f"{line.url} has stopped serving")
-                self._lost_at -= LOST_S * relay_ended
-                self._clock.call_at(self._clock.time() + BLINK_S, self._drop_backlog_if_lost)
+            self._obey_primary(line, status, relay_ended)
         elif status.epoch >= self._newest_epoch() and (self.primary is None or status.epoch > self.epoch):
             self._members = listed or self._members
             self.trouble = "the cell has no serving primary"
@@ -414,6 +400,38 @@ class Links:
         elif (opened or relay_ended) and self._needed:
             self._ask_for_relay(line.heard_at)
         self._dial_next()
+
+    def _note_opening(self, line: Line, status: Status) -> None:
+        """Call before the line is given its first status."""
+        handshake_s = line.heard_at - line.dialled_at
+        self._lookout.handshake_s = min(self._lookout.handshake_s, handshake_s)
+        if not self.known_epoch:
+            self._guess_s = max(GUESS_S, 1.5 * handshake_s)
+        if self.primary is None:
+            if not (self.any_open or self.epoch == status.epoch):
+                self._lost_at = line.heard_at  # the primary has yet to be dialled
+            self._hold_off(TAKEOVER_S)
+            for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
+                self._redial_at[first] = min(self._redial_at.get(first, 0.0), line.heard_at + REDIAL_LIKELIEST_S)
+
+    def _make_primary(self, line: Line) -> None:
+        """Clear the uplink of all that would hold up a resume there."""
+        if line is not self._last_primary:
+            self._drop_beside()
+        self._drop_backlog(line)
+        self._drop_handshakes()
+        self.pacer.clear()
+        self._denied_by.clear()
+        self.primary, self.epoch, self.flowing = line, line.epoch, False
+        self._relay_at, self._crawling = 0.0, False
+
+    def _obey_primary(self, line: Line, status: Status, relay_ended: bool) -> None:
+        self.padding, self.packed_ms = status.padding, status.packed_ms
+        self.pacer.follow(status)
+        if not status.serving:
+            self._lose_primary(f"{line.url} has stopped serving")
+            self._lost_at -= LOST_S * relay_ended
+            self._clock.call_at(self._clock.time() + BLINK_S, self._drop_backlog_if_lost)
 
     def _better(self, line: Line, status: Status) -> bool:
         """Than the primary link. Within an epoch, a relay is only for as long as the primary itself is not heard."""
@@ -491,6 +509,8 @@ class Links:
             self._shun(line, why)
         self._dial_next()
 
+    # Giving up silent links.
+
     def _tick(self) -> None:
         now = self._clock.time()
         late_s = now - self._tick_at
@@ -545,6 +565,8 @@ class Links:
         return line.status is not None and any(
             other.status and other.status.servers[:1] == [line.url] for other in others
         )
+
+    # Which server to dial, and when.
 
     def _dial_next(self) -> None:
         """Dial the server that is due, or set a timer if one is due before the next tick."""
