@@ -304,6 +304,8 @@ class Node:
             cell.tick(now, elapsed_s)
             if cell.context.former() and not cell.replica.spare:
                 self._former.served(cell.settings.id, cell.context.copy.table.clock, self.resources.fleet.retention_s)
+        for cell in self.cells.values() if self.records.read_at >= now else ():
+            cell.replica.read_along(now)
         self.resources.verifier.read_ahead(self._running_elsewhere())
         if not self._recalled and self.resources.loop.runner.measured:
             self._recall(now)

@@ -78,6 +78,11 @@ class Election:
     def poll_by(self, when: float) -> None:
         self._poll_at = min(self._poll_at, when)
 
+    def read_along(self, now: float) -> None:
+        if self.spare_since is not None and self._current and self._poll_at < now + GIVE_UP_S:
+            self._poll_at = now
+            self.tick(now)
+
     def witnessed(self, sender: Member, witness: Witness) -> None:
         self._met_at.setdefault(sender, self._context.clock.time())
         if witness.poll >= int(self._began_at * 1000) and not self._enquiry.settles(sender.name, witness):

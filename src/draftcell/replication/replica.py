@@ -84,11 +84,21 @@ class Replica:
         ageing = self.spare and (self.context.copy.table or self.context.former())
         if not role.lost and now >= self._handover_until and not ageing:
             self.election = None
-            if (record := self.context.copy.record) is not None and self.context.me.name in record.holders:
-                self.context.stored.watch(now, record)
+            self._watch(now)
             return
         self.election = self.election or Election(self.context, self._testify, self._won)
         self.election.tick(now)
+
+    def read_along(self, now: float) -> None:
+        """Another cell is calling the store, so a routine read that is nearly due shares that call."""
+        if self.election is not None:
+            self.election.read_along(now)
+        elif isinstance(self.role, Standby) and self.context.stored.sure and not self.context.stored.failure:
+            self._watch(now + ABSENT_S)
+
+    def _watch(self, due_by: float) -> None:
+        if (record := self.context.copy.record) is not None and self.context.me.name in record.holders:
+            self.context.stored.watch(due_by, record)
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         role = self.role

@@ -4,6 +4,7 @@ until the two differ. The sums do not show a key that was deleted by hand, so ea
 
 from collections.abc import Callable, Iterator
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 from draftcell.ports import Clock, ErasureWrite, Reading, Records, RecordsAndErasures, StoredErasures
@@ -29,6 +30,7 @@ class ErasureStore(Records):
 
     def __init__(self, erasures: Erasures, store: RecordsAndErasures, clock: Clock, phase: int) -> None:
         """`phase` differs between servers, so that they do not all do the same work."""
+        self.read_at = -inf
         self._erasures = erasures
         self._store = store
         self._clock = clock
@@ -50,7 +52,8 @@ class ErasureStore(Records):
             self._held.append(Held(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
             self.tick(now)
 
-        self._look_at = self._clock.time() + LOOK_EVERY_S
+        self.read_at = self._clock.time()
+        self._look_at = self.read_at + LOOK_EVERY_S
         self._store.read(cell, answered, failed)
 
     def swap(
