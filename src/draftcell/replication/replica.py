@@ -93,7 +93,7 @@ class Replica:
         """Another cell is calling the store, so a routine read that is nearly due shares that call."""
         if self.election is not None:
             self.election.read_along(now)
-        elif isinstance(self.role, Standby) and self.context.stored.sure and not self.context.stored.failure:
+        elif isinstance(self.role, Standby):
             self._watch(now + ABSENT_S)
 
     def _watch(self, due_by: float) -> None:

@@ -65,8 +65,8 @@ class StoredRecord:
 
     def watch(self, now: float, known: Record) -> None:
         """A standby keeps looking, so that it is sure before a failover needs that. `known` is its primary's."""
-        news = known.newer_than(self.record) and not self.failure
-        every_s = GIVE_UP_S if self.sure and not self.failure else HEARTBEAT_S if news else LATE_S
+        news = known.newer_than(self.record) and not self.sure
+        every_s = LATE_S if self.failure else HEARTBEAT_S if news else GIVE_UP_S
         if not self._watching and now >= self._read_at + every_s:
             self._watching = True
             self.read(self._watched, self._watched)
