@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from cluster.runs import draftcell, processes_in, results, scenario, until
+from cluster.runs import PHONES, draftcell, processes_in, results, scenario, until
 from tools import need
 
 from draftcell.lab.cluster.processes import DRAFTCELL
@@ -93,3 +93,10 @@ def test_compare_sets_each_run_beside_the_ceiling(tmp_path):
     report, history = results(tmp_path / "fifo-3")
     assert report["goodput_tokens_s"] == drafting["goodput_tokens_s"]
     assert all(event["drafted"] <= 3 * event["sequences"] for event in history if event["event"] == "batch")
+
+
+def test_a_full_disk_reaches_a_hubs_workers(tmp_path):
+    hub = {"verifier": {"max_batch": 128, "fixed_ms": 30.0}, "stations": [{"server": 0, "cells": [0, 1]}]}
+    plan = scenario(tmp_path, 6, (2, "full_disk", "primary", 3), phones=[PHONES | {"count": 5, "cells": 2}], **hub)
+    subprocess.run([*DRAFTCELL, "bench", plan, "--out", tmp_path / "out"], capture_output=True, check=False)
+    assert "No space left on device" in (tmp_path / "out/process-logs/s0.log").read_text()

@@ -3,29 +3,35 @@
 
 Each line on standard input lists the faults now in force. They are planted beneath the server's own code, at the
 write to a file, the verifier's wait and the system's time, so the product carries no switch for them.
+A hub's workers run this module too, and follow a file in which their parent keeps those lines.
 """
 
 import asyncio
 import errno
 import json
 import os
+import runpy
 import sys
 import threading
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from draftcell.cli.main import main
 from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.open_file import OpenFile
+from draftcell.lab.cluster.processes import MODULE
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.ports import Compaction
 from draftcell.records.sqlite import Worker
 from draftcell.records.store import TRY_FOR_S, StoreError
+from draftcell.server.hub import WORKER, life
 
 SLOW_WRITE_S = 1.0
 JUMP_S = 3600
 POLL_S = 0.01
+RIGGED = "draftcell.lab.cluster.rigged"
 
 _in_force: set[str] = set()
 _write, _commit, _for_writer = OpenFile.write, CellFiles.commit, CellFiles.for_writer
@@ -83,11 +89,20 @@ def _jump_s() -> int:
     return JUMP_S if "clock_jump" in _in_force else 0
 
 
-def _obey() -> None:
+def _obey(for_workers: int) -> None:
     global _in_force
     with open(sys.stdin.fileno(), "rb", buffering=0, closefd=False) as lines:
         for line in lines:
             _in_force = set(json.loads(line))
+            os.write(for_workers, line)
+
+
+def _follow(lines: Path) -> None:
+    global _in_force
+    while True:
+        for line in lines.read_bytes().split(b"\n")[-2:-1]:  # the last that is whole
+            _in_force = set(json.loads(line))
+        time.sleep(POLL_S)
 
 
 if __name__ == "__main__":
@@ -99,5 +114,11 @@ if __name__ == "__main__":
         setattr(HashVerifier, name, _hanging(getattr(HashVerifier, name)))
     time.time = lambda: _time() + _jump_s()
     time.time_ns = lambda: _time_ns() + _jump_s() * 10**9
-    threading.Thread(target=_obey, daemon=True).start()
-    main()
+    if WORKER in sys.argv:
+        threading.Thread(target=_follow, args=[Path(sys.argv.pop(1))], daemon=True).start()
+        runpy.run_module(sys.argv.pop(1), run_name="__main__")
+    else:
+        told = os.memfd_create("faults")
+        life.PROGRAM = *MODULE, RIGGED, f"/proc/{os.getpid()}/fd/{told}", WORKER
+        threading.Thread(target=_obey, args=[told], daemon=True).start()
+        main()

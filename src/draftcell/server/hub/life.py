@@ -22,6 +22,8 @@ from draftcell.verifier.messages import Demand, Slice
 if TYPE_CHECKING:
     from draftcell.server.hub.parent import Parent
 
+PROGRAM: tuple[str, ...] = sys.executable, "-P", "-m", WORKER
+
 decode = msgspec.msgpack.Decoder(Slice).decode
 
 
@@ -41,7 +43,7 @@ class Life:
         self._sockets, theirs = zip(*(socket.socketpair() for _ in range(3 + 2 * fronts)), strict=True)
         with ExitStack() as passed:
             files = [passed.enter_context(each).fileno() for each in theirs]
-            command = sys.executable, "-P", "-m", WORKER, *map(str, (number, *files))
+            command = *PROGRAM, *map(str, (number, *files))
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=files)
 
     async def start(self) -> None:
