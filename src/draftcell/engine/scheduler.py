@@ -25,7 +25,7 @@ from draftcell.protocol.phone import NO_DRAFT, Ack, Admit, Draft, Error, NamingA
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.erasures import ID_BYTES, unpack
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 
 def _admit(ticket: int, session: Session, cached: int) -> Admit:

@@ -5,7 +5,7 @@ import logging
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
-from importlib.resources import files
+from pathlib import Path
 from typing import cast
 
 import aiofastnet
@@ -33,15 +33,8 @@ CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
 CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
-PAGE = {
-    "/": ("index.html", "text/html"),
-    "/fleet.js": ("fleet.js", "text/javascript"),
-    "/page.css": ("page.css", "text/css"),
-    "/page.js": ("page.js", "text/javascript"),
-    "/plot.js": ("plot.js", "text/javascript"),
-    "/ranking.js": ("ranking.js", "text/javascript"),
-    "/watch.js": ("watch.js", "text/javascript"),
-}
+PAGE = Path(__file__).with_name("page")
+CONTENT_TYPES = {".html": "text/html", ".js": "text/javascript", ".css": "text/css"}
 
 _encoder = msgspec.json.Encoder()
 
@@ -159,7 +152,8 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
     app.on_response_prepare.append(access.add_headers)
     app.add_routes(
         [
-            *(web.get(path, _asset(*asset)) for path, asset in PAGE.items()),
+            web.get("/", _asset(PAGE / "index.html")),
+            *(web.get(f"/{file.name}", _asset(file)) for file in (*PAGE.glob("*.js"), *PAGE.glob("*.css"))),
             web.get("/health", admin.health),
             web.get("/status", access.guard(admin.status, *READERS)),
             web.get("/metrics", access.guard(admin.metrics, *READERS)),
@@ -183,8 +177,8 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
     return app
 
 
-def _asset(name: str, content_type: str) -> Handler:
-    body = files("draftcell.server").joinpath("page", name).read_bytes()
+def _asset(file: Path) -> Handler:
+    body, content_type = file.read_bytes(), CONTENT_TYPES[file.suffix]
 
     async def handler(request: web.Request) -> web.Response:
         return web.Response(body=body, content_type=content_type, charset="utf-8")

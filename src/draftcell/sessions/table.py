@@ -21,8 +21,6 @@ from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE, Session, version_of
 
-__all__ = ["Session", "Table"]
-
 LAST_STEP_S = 2  # a walk takes these last seconds in one step, since running sessions move between them
 WALK_SESSIONS = 1000  # in one step, roughly
 

@@ -26,7 +26,7 @@ from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Rank, Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.erasures import owner
-from draftcell.sessions.table import Session
+from draftcell.sessions.session import Session
 
 MOST_OBJECTORS = 2
 HERE = ""  # the engine at home, among a session's objectors

@@ -80,9 +80,6 @@ class Migrations:
             self._context.send(name, replace(fetch, detour=connection.move_overdue))
         return True
 
-    def fetching(self, phone: str) -> bool:
-        return any(connection.phone == phone for connection in self._by_connection)
-
     def cancel(self, connection: PhoneConnection) -> None:
         if (migration := self._by_connection.pop(connection, None)) is not None:
             del self._migrations[migration.number]

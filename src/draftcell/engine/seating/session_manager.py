@@ -70,7 +70,6 @@ class SessionManager:
         self.board = Board(scheduler, composer.openings, migrations.cell)
         composer.find_notice = self.board.find
         self.flush = scheduler.outbox.flush
-        self.fetching = migrations.fetching
         self._send = scheduler.outbox.send
         self._scheduler = scheduler
         self._seats = scheduler.seats

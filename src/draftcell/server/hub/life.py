@@ -5,11 +5,11 @@ import socket
 import subprocess
 import sys
 from contextlib import ExitStack
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 import msgspec
 
-from draftcell.models.base import Part
 from draftcell.protocol.phone import File, Request
 from draftcell.server.front.wire import encode
 from draftcell.server.hub import WORKER
@@ -110,18 +110,10 @@ class Calls:
     async def take_on(self, fleet: Fleet) -> dict[str, File]:
         return await self._parent.take_on(fleet)
 
-    def text(self, name: str, *arguments: object) -> object:
-        found = getattr(self._parent.verifier.text, name)
+    def verifier(self, name: str, *arguments: object) -> object:
+        """A value such as `text.controls`, or with arguments, the result of a method such as `parts`."""
+        found = attrgetter(name)(self._parent.verifier)
         return found(*arguments) if arguments else found
-
-    def objection(self, request: Request) -> str:
-        return self._parent.verifier.objection(request)
-
-    def at_hand(self, request: Request) -> bool:
-        return self._parent.verifier.at_hand(request)
-
-    def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
-        return self._parent.verifier.parts(session, request)
 
     def vet(self, request: Request) -> asyncio.Future[tuple[str, float]]:
         answer = asyncio.Future[tuple[str, float]]()

@@ -16,19 +16,19 @@ class ParentText:
     """Fills `Text`."""
 
     def __init__(self, parent: WaitingChannel) -> None:
-        self._ask = partial(parent.ask, "text")
-        self.tokenizer: int = self._ask("tokenizer")
-        self.controls: Mapping[str, int] = self._ask("controls")
-        self.stop_strings: tuple[str, ...] = self._ask("stop_strings")
-        self.end_tokens = self._ask("end_tokens")
-        self.encode = partial(self._ask, "encode")
-        self._piece = cache(partial(self._ask, "piece"))
+        self._ask = partial(parent.ask, "verifier")
+        self.tokenizer: int = self._ask("text.tokenizer")
+        self.controls: Mapping[str, int] = self._ask("text.controls")
+        self.stop_strings: tuple[str, ...] = self._ask("text.stop_strings")
+        self.end_tokens = self._ask("text.end_tokens")
+        self.encode = partial(self._ask, "text.encode")
+        self._piece = cache(partial(self._ask, "text.piece"))
 
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = ()) -> str:
-        return cast("str", self._ask("chat_prompt", messages, tools))
+        return cast("str", self._ask("text.chat_prompt", messages, tools))
 
     def count(self, prompt: str) -> int:
-        return cast("int", self._ask("count", prompt))
+        return cast("int", self._ask("text.count", prompt))
 
     def piece(self, token: int) -> bytes:
         return cast("bytes", self._piece(token))
@@ -40,17 +40,17 @@ class ParentReader(RequestReader):
     def __init__(self, channel: Channel, waiting: WaitingChannel) -> None:
         self.text: Text = ParentText(waiting)
         self._channel = channel
-        self._waiting = waiting
-        self._parts = Memo[tuple[bytes, Request], tuple[Part, ...]](lambda key: waiting.ask("parts", *key), MAX_SEATS)
+        self._ask = partial(waiting.ask, "verifier")
+        self._parts = Memo[tuple[bytes, Request], tuple[Part, ...]](lambda key: self._ask("parts", *key), MAX_SEATS)
 
     def objection(self, request: Request) -> str:
-        return cast("str", self._waiting.ask("objection", request))
+        return cast("str", self._ask("objection", request))
 
     def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
         self._channel.ask("vet", request).add_done_callback(lambda answer: done(*answer.result()))
 
     def at_hand(self, request: Request) -> bool:
-        return cast("bool", self._waiting.ask("at_hand", request))
+        return cast("bool", self._ask("at_hand", request))
 
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         return self._parts((session, request))
