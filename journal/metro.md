@@ -81,7 +81,7 @@ The first change acts only at the cut and the second only after the repair, so t
 On real processes, ten servers, etcd and 250 phones shared eight cores, with the same faults but for a cut of 6 s and no slow server. In alternate runs all had resumed after 4.40, 4.24 and 3.48 s before, and 3.35, 4.02 and 3.11 s with all four changes.
 The phones ran 49 to 125 ms late at p99, and the ranges overlap. No change was timed alone there.
 
-Not tried: a recovery gives its last candidate 0.5 s from the newest answer, even if that one died minutes before the cut. Servers that kept their power know as much, and could say so.
+The start and the wait for a dead candidate [were shortened later](dark-district.md).
 
 ## The second run
 
@@ -104,7 +104,7 @@ It ran at 0f76539, on 60 new machines. That commit had slices by bids and spaced
 | Load late at p99: phones; shapers | 12; 16 ms | 11; 12 ms |
 
 The hub's three cells went to three servers, and no admitted rider was late. But one heir then admitted no new request in cell 43 for 17 s, until the cell went home, which [fails the run](bugs/late-waits-after-a-hubs-crash.md).
-The power cut held by 0.05 s, which is no slack. One healthy server handed its cell over for 7 s, "as its verifier has hung", which I did not trace.
+The power cut held by 0.05 s, which is no slack. One healthy server handed its cell over for 7 s, "as its verifier has hung", which [was traced later](one-handover-rule.md#slow-turns-passed-for-a-verifier-that-had-hung).
 So 270 stations have not been run.
 
 ## The third run

@@ -128,3 +128,10 @@ and so does a drain that has waited 7 s for the spare links of phones that keep 
 
 The move is made only when the longest wait so far fits the budget, with the successor's running batch, its own round of turns and the prefill that is left. If that is tight, the successor keeps its batches short, and with caches the
 primary gives turns without drafts, so that the copies catch up. A phone that still has no link to the successor is *bridged*: the last primary relays for it until it has dialled.
+
+## Slow turns passed for a verifier that had hung
+
+A healthy server of [the metro](metro.md#the-second-run) gave its cell away for that reason, while its writes took 0.3 s. A verifier was timed afresh only after a stall of 0.3 s. But the stand-in needs four turns of the loop to end two queued batches,
+so turns of 0.28 s made it look 1.08 s overdue, against a limit of 0.7 s. The simulator gives the same handover once the verifier's timers run on the starved loop. The real server's turns were not recorded.
+
+The lateness of the last four ticks is now taken off (3d4ca212). Timing it afresh after shorter stalls would have hidden a real hang for as long as the process was slow.

@@ -87,3 +87,19 @@ The price is that more than 32 servers which say nothing make a look slower, by 
 
 A server polls the others after each read, and their answers hold for 0.5 s. With a slow store they all lapsed between polls, so the log advised giving up every one. A claim still needs
 fresh answers. The explanation now counts a server as silent only if it has ignored a question for 1 s, and each reason is logged once.
+
+## The load of a quiet fleet
+
+Forty stations sent 3.6 requests a second each, all to the first member. At 270 that would fill its two cores. A server now begins with the member that its place in the fleet file gives it (c0647b99).
+A random choice was tried first, and made a test of retries depend on luck.
+
+I blamed the rest on eight cells that each read on their own timer. The larger cause was the reserve. It is unsure of the store until it sees the record change, and no primary rewrites a record for a reserve's sake, so it read three times a second for ever.
+
+| Eight idle real servers with a cell each, for 12 s, by etcd's counters | Requests a second from each |
+| --- | --- |
+| Before | 4.7 |
+| Only with a read that is nearly due sharing another cell's call (8bd61edd) | 2.9 |
+| Only with an unsure process hurrying just when its primary has a newer record (41c9bef9) | 2.3 |
+| Both | 0.9 |
+
+Every standby still reads within 2 s, and a restore is still noticed by its connections. A recovery that waits for servers to start now reads every 0.3 s, and asks them every 0.05 s as before.

@@ -14,7 +14,8 @@ On one busy machine, `district-power-cut` [resumed after 7.5 and 12.1 s](../site
 One candidate was dead, so both cells needed a server whose host withheld 40% of its CPU. It answered after 3.5 s, and took three healthy cells' copies while it claimed its own.
 
 A restarted server now [sees to its dark cells first](../metro.md#coming-back-from-the-districts-power-cut), and a cell that loses its followers calls every other candidate at once.
-[A second run](../metro.md#the-second-run) resumed in 4.95 s. In the simulator, a server that starts after 3 s with a third of the others' speed still takes 5.2 s.
+[A second run](../metro.md#the-second-run) resumed in 4.95 s. In the simulator, a server that starts after 3 s with a third of the others' speed still took 5.2 s.
+Since then [the start is a tenth shorter, and a dead candidate is given 0.1 s](../dark-district.md). Beside a dead candidate, a cell still waits for its slowest live one.
 
 ## The test
 
