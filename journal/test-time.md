@@ -81,6 +81,8 @@ Reading the other tests for that kind of fault found these:
 | On two cores, the unit and model tests can leave a simulated test almost no CPU for as long as its timeout | Timeouts are only for hangs: an hour there, and 15 minutes elsewhere |
 | Hypothesis drew new examples in each run | It repeats them. `--hypothesis-profile=random` looks for new ones. |
 | The browser's tests could take the port of another test's killed server | They respect its claim. |
+| The example published a notice and asked at once, before its phone had heard of it | It waits for that. |
 | A token had 3 s to be used, and phones' processes 2 s to start | 7 s and 6 s |
 
+To look for more, 860 tests of sockets, threads and stores ran once with their process stopped for 0.1 to 0.6 s, at random, for two fifths of the time. None failed.
 Tests of real servers still hold them to the promised 2 s and 5 s, so a machine that stands still for seconds will fail them.

@@ -49,15 +49,24 @@ def departures(to: str) -> str:
     return f"The next train to {to} leaves at {leaves:%H:%M} from platform {platform}."
 
 
-def publish(admin_port: int, text: str) -> None:
-    """Any server of the fleet takes this call. A cell of `draftcell up` has no secret, so any token will do."""
+def publish(admin_port: int, text: str) -> str:
+    """Returns the version. Any server takes this call. A cell of `draftcell up` has no secret, so any token will do."""
     tools = [] if text else [{key: getattr(DEPARTURES, key) for key in ("name", "description", "parameters")}]
     url, body = f"http://127.0.0.1:{admin_port}/cells/0/notice", json.dumps({"text": text, "tools": tools}).encode()
+    with urllib.request.urlopen(urllib.request.Request(url, body, {"Authorization": "Bearer -"}, method="PUT")) as put:
+        return str(json.load(put)["version"])
+
+
+async def announce(client: Client, admin_port: int, text: str) -> None:
     try:
-        with urllib.request.urlopen(urllib.request.Request(url, body, {"Authorization": "Bearer -"}, method="PUT")):
-            print("[published]", flush=True)
+        before = (await client.notice()).version
+        version = await asyncio.to_thread(publish, admin_port, text)
     except OSError as error:
         print(f"[not published: {error}]", flush=True)
+        return
+    while (await client.notice()).version == before != version:  # phones hear a moment after the operator does
+        await asyncio.sleep(0.05)
+    print("[published]", flush=True)
 
 
 class Assistant:
@@ -116,7 +125,7 @@ async def main(options: argparse.Namespace) -> None:
         print(f"Ask about trains to {', '.join(TIMETABLE)}. Ctrl-D quits.", flush=True)
         while line := await asyncio.wrap_future(next_line()):
             if line.startswith("/notice"):
-                await asyncio.to_thread(publish, options.port + 2, line.removeprefix("/notice").strip())
+                await announce(client, options.port + 2, line.removeprefix("/notice").strip())
             elif line.strip():
                 await assistant.answer(line.strip())
 
