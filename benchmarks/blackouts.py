@@ -27,7 +27,7 @@ env = os.environ.get
 PHONES, RUN_S, SEED = min(int(env("PHONES", 120)), 250), float(env("RUN_S", 60)), int(env("SEED", 1))
 ONE_WAY_S, LOSS = float(env("RTT_MS", 40)) / 2000, float(env("LOSS", 0)) / 100
 DARK_S = [float(word) for word in env("DARK_S", "0.5 1 2 4 8").split()]
-TRIAL, CELL, HOST, PORTS = env("TRIAL"), env("CELL"), "10.77.0.1", (17400, 17403, 17406)
+TRIAL, CELL, HOST, PORTS = env("TRIAL"), env("CELL"), "10.91.0.1", (17400, 17403, 17406)
 TLS = phone_tls("cert.pem") if env("TLS", "1") == "1" else None
 URLS = [f"{'wss' if TLS else 'ws'}://{HOST}:{port}" for port in PORTS]
 dark_until = memoryview(mmap.mmap(-1, 8 << 16)).cast("d")  # by the last two bytes of a phone's address
@@ -74,7 +74,7 @@ class Rider:
 
     @property
     def source(self):
-        return f"10.77.{self.address >> 8}.{self.address & 255}", 0
+        return f"10.91.{self.address >> 8}.{self.address & 255}", 0
 
     def readdress(self):
         self.address += 256
@@ -232,10 +232,10 @@ ip(
     f"link set tower netns {CELL}",
     f"-n {CELL} address add {HOST} dev tower",
     f"-n {CELL} link set tower up txqueuelen 5000",
-    f"-n {CELL} route add 10.77.128.0/17 dev tower congctl cubic",
-    "address add 10.77.255.254 dev air",
+    f"-n {CELL} route add 10.91.128.0/17 dev tower congctl cubic",
+    "address add 10.91.255.254 dev air",
     "link set air up txqueuelen 5000",
-    "route add local 10.77.128.0/17 dev lo",
+    "route add local 10.91.128.0/17 dev lo",
     f"route add {HOST} dev air congctl cubic",
 )
 if not os.fork():

@@ -26,7 +26,7 @@ for space in $CELL $riders; do
 done
 cd "$work"
 "$BIN/draftcell" secret secret > /dev/null
-openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=cell -addext subjectAltName=IP:10.77.0.1 \
+openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=cell -addext subjectAltName=IP:10.91.0.1 \
     -keyout key.pem -out cert.pem 2> /dev/null
 ip netns exec $riders timeout $((${RUN_S:-60} + 150)) "$BIN/python" -P "$HERE/blackouts.py" &
 wait $! || { tail -n 5 ./*.log >&2; exit 1; }
