@@ -105,8 +105,23 @@ It ran at 0f76539, on 60 new machines. That commit had slices by bids and spaced
 
 The hub's three cells went to three servers, and no admitted rider was late. But one heir then admitted no new request in cell 43 for 17 s, until the cell went home, which [fails the run](bugs/late-waits-after-a-hubs-crash.md).
 The power cut held by 0.05 s, which is no slack. One healthy server handed its cell over for 7 s, "as its verifier has hung", which [was traced later](one-handover-rule.md#slow-turns-passed-for-a-verifier-that-had-hung).
-So 270 stations have not been run.
 
 ## The third run
 
 The question is whether an heir now admits riders to the cell that it inherited, and how much slack the power cut has gained. The dark cell's cause was inferred from logs, and only these machines have shown it.
+
+It ran at ec12c7a0, on 39 machines with 183 cores. Two ordinary servers that are far apart in the ring shared each machine of four cores, with two each. A first start was void, since I gave it a time that had passed.
+
+| | |
+| --- | --- |
+| From 40 to 80 s | 182,651 tokens/s. The slowest 5% got 6.7 tokens/s, the first token took 0.78 s at p99, and nobody was refused. |
+| The whole run | 168,141 tokens/s, ten refusals, and no dark cell |
+| Exact, Saved, Once, Resume | Held |
+| Slowest resume: the hub's crash; the cut-off station; the power cut | 4.03; 1.48; 2.05 s |
+| Fair | **Broken 440 times,** by waits of up to 2.49 s just after the hub's crash |
+| Load late at p99: phones; shapers | 32; 21 ms |
+| etcd | 0.2 of a core on each member |
+
+Both questions were answered well, but the hub's neighbours showed a third fault. Their hosts were withholding 30% of their CPU, and their main processes already took two thirds of a core.
+Within three seconds, each inherited 755 riders and began to take the archives of four or five other cells, whose standby or reserve the hub had been.
+They then answered late and were dropped as standbys, which began more copies. One cell moved a second time before its riders had resumed.
