@@ -130,6 +130,12 @@ The first few hundred seeds found no wrong or lost text. Four were late. In two,
 Seeds 319 and 338 waited 2.5 and 2.4 s on a verifier that had slowed to 600 ms a batch. They pass since the heirs changed, and were not traced. Looking for them showed that simulated workers began before their verifier was measured, which real ones never do.
 With that mended, workers on batches of 600 to 750 ms kept the 2 s in eight small hubs, but waited 1.4 to 2.0 s where one process waited 1.0 to 1.3. A slice that misses a batch waits for a whole one more.
 
+A sweep from seed 60000000 found two more faults, which made up five of its first seven late runs:
+
+- **Workers began only once the verifier was measured.** If it hung at the start, the whole server stayed silent, and its cells were in doubt for as long (seeds 60000012 and 60000068, waits of 26 and 33 s). Workers now begin at once and serve no phone until then, as one process does.
+- **A cell did not get home in 30 s.** The idle worker counted on a thirteenth of the verifier, 26 tokens a second, and a sixth of the cache. By that forecast even the copies' lag of two tokens a reply was too much for a move.
+  It now counts on the part that the cell would have. Without lending, the cell also claims room there for all of its text, since a claim in proportion to the room on offer could never enlarge that room. Seeds 50000121, 60000503, 60000524 and 60000779 pass with these two changes on the source of 653266a6.
+
 ## The latest runs
 
 Each ran once on 32 quiet virtual cores. `hub` was cut to 35 s, so its goodput is over 10 s, and the bench's own checker found every promise kept. The crowd ran 7 to 32 ms late at p99.

@@ -8,10 +8,13 @@ from draftcell.lab.report.report import assess
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
 from draftcell.lab.sim.faults import Faults
+from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
+from draftcell.verifier.messages import Demand
+from draftcell.verifier.shares import time_shares
 
 PHONES = {
     "join_s": [0, 1], "draft_tokens_s": [5, 30], "agreement": [0.4, 0.9], "channel": [0.3, 1],
@@ -112,3 +115,19 @@ def test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry
     sim.run_for(2)
     assert [sim.primary(cell).name for cell in range(3)] == heirs
     sim.conclude()
+
+
+def test_a_hub_whose_verifier_hangs_as_it_starts_still_gives_its_copies_to_a_recovery():
+    sim = Trial(hub([3, 3], 60), ControlSettings(), Hardware(workers=2), 1)
+    sim.run_for(2)
+    restart = sim.faults.inject("power_cut")
+    Lasting(sim, "hang_verifier", sim.machines["s0"], print).hold()
+    restart()
+    sim.run_for(7)
+    assert not sim.machines["s0"].parent.owner.runner.measured
+    assert all(sim.serving(cell) and not sim.record(cell).unmerged for cell in range(2))
+
+
+def test_an_idle_worker_counts_on_the_part_of_a_cell_that_waits_to_move_to_it_and_takes_nothing_yet():
+    busy = Demand(sessions=10, wants=(0, 9000, 0))
+    assert time_shares([busy, Demand(coming=30)]) == [1.0, 0.75]

@@ -259,7 +259,8 @@ class Cell:
             waiting_for = self._lacking() if prepare.planned else ""
             pace = self._resources.prefill.pace
             if prepare.planned:
-                self._resources.prefill.queue.moving_until = now + ABSENT_S
+                queue = self._resources.prefill.queue
+                queue.moving_until, queue.moving_phones = now + ABSENT_S, len(prepare.phones)
             if prepare.tight:
                 pace.brief_until = now + ABSENT_S
             times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s(prepare.cell)

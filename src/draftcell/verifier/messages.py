@@ -36,6 +36,7 @@ class Demand(Struct, frozen=True):
     refusals: int = 0  # for lack of cache, since it last had room
     prefill: float = 0.0  # the part of a chunk that its waiting text would fill
     bears: float = 1.0  # the part of a chunk of others' prefill that its deadlines leave time for
+    coming: int = 0  # the phones of a cell that waits to move to it
 
 
 class Terms(Struct, frozen=True):
@@ -47,3 +48,4 @@ class Terms(Struct, frozen=True):
     room: int
     slow: bool
     patience_s: float
+    measured: bool  # until then a worker keeps copies, and serves no phone

@@ -76,6 +76,7 @@ class Owner:
             room=self._room(worker),
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,
+            measured=self.runner.measured,
         )
 
     def _room(self, worker: int) -> int:

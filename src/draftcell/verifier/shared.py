@@ -142,7 +142,9 @@ class SharedVerifier:
         prefill = min(sum(self.prefill.queue.tokens(rank, chunk) for rank in PRESSING) / chunk, 1.0)
         bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
         wanted = budget.wanted_limits(now)
-        self._port.demand(Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears))
+        coming = self.prefill.queue.moving_phones * (now < self.prefill.queue.moving_until)
+        demand = Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears, coming)
+        self._port.demand(demand)
 
     def adopt(self, terms: Terms) -> None:
         """The room for sessions that it has admitted is never given up."""
@@ -180,4 +182,6 @@ class SliceRunner(BatchRunner):
         self._shared.wants_probe = True
 
     def _probe(self, last: Verified | None) -> None:
-        self.measured = True
+        self.measured = self._shared.cost.terms.measured
+        if not self.measured:
+            self._clock.call_at(self._clock.time() + REVIEW_EVERY_S, lambda: self._probe(None))

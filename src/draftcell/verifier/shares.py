@@ -13,13 +13,18 @@ def time_shares(demands: Sequence[Demand]) -> list[float]:
 
     Each worker admits what its own share can carry, and so together they admit what the verifier can. One that leads
     no rider counts on what it would have if all inherited their cells at once: its part of the text that the cache has
-    been asked to hold, or else an equal part. No time is kept idle for it.
+    been asked to hold, or else an equal part. If a cell waits to move to it, it counts on that cell's part.
+    No time is kept idle for it.
     """
     sessions = [demand.sessions + demand.guests for demand in demands]
     weights = [count and weight for count, weight in zip(sessions, _at_least(sessions), strict=True)]
     texts = _at_least([demand.wants[1] for demand in demands])
-    shares = [(weight / max(sum(weights), 1), text / sum(texts)) for weight, text in zip(weights, texts, strict=True)]
-    return [both[0] if demand.sessions else max(both) for both, demand in zip(shares, demands, strict=True)]
+    coming = sum(demand.coming for demand in demands)
+    hoped = [
+        0.0 if demand.sessions else max(text / sum(texts), demand.coming / max(sum(weights) + coming, 1))
+        for demand, text in zip(demands, texts, strict=True)
+    ]
+    return [max(weight / max(sum(weights), 1), part) for weight, part in zip(weights, hoped, strict=True)]
 
 
 def _at_least(counts: Sequence[int]) -> list[float]:

@@ -210,7 +210,9 @@ class Guard:
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
         for row, helper in enumerate(survey.helpers, start=1):
-            helper.claim = ceil(heirs[row] * pool.room[row] / max(self._room, 1) * max(placement.own.peak, 1))
+            alone = plan.move.heirs[row] and not pool.lenders.any()  # it must come to have every text
+            part = 1.0 if alone else heirs[row] * pool.room[row] / max(self._room, 1)
+            helper.claim = ceil(part * max(placement.own.peak, 1))
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats] = lendable[row]

@@ -27,6 +27,7 @@ class PrefillQueue:
     def __init__(self, cache: Cache) -> None:
         self.waiting: dict[Rank, dict[CachedText, None]] = {rank: {} for rank in Rank}
         self.moving_until = -inf  # a cell waits to move here, so its copies give way to no prompt
+        self.moving_phones = 0  # of that cell
         self._cache = cache
         self._takes = 0  # of the queue of new texts
 

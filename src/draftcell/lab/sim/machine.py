@@ -25,7 +25,6 @@ from draftcell.net.credentials import Audience, Credentials
 from draftcell.protocol.access import Grant
 from draftcell.protocol.admin import CellStatus
 from draftcell.protocol.peer import Member
-from draftcell.replication.timing import TICK_S
 from draftcell.server.crowding import EVERY_S
 from draftcell.server.hub.plan import plan_workers
 from draftcell.settings import Fleet, ServerSettings
@@ -114,7 +113,6 @@ class Machine:
             for number in range(workers.count):
                 self._start_worker(self.parent, number)
             self._follow_crowding(self.parent, 0.0)
-            self._await_trials(self.parent)
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
@@ -179,14 +177,6 @@ class Machine:
     def _new_process(self, world: World, rate: float, offset_s: float) -> Process:
         call_s = self._hardware.call_s
         return BusyProcess(world, rate, offset_s, call_s, self._cores) if call_s else Process(world, rate, offset_s)
-
-    def _await_trials(self, parent: Nodes) -> None:
-        """A parent lets no worker begin until it has measured its verifier."""
-        measured = parent.owner.runner.measured
-        for worker in parent.process.children:
-            (worker.resume if measured else worker.pause)()
-        if not measured:
-            parent.process.run_after(TICK_S, self, partial(self._await_trials, parent))
 
     def _follow_crowding(self, parent: Nodes, before_s: float) -> None:
         busy_s = sum(each.busy_s for each in parent.process.children)

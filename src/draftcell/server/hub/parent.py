@@ -172,8 +172,6 @@ class Parent:
         self.erasures = SharedErasures(file := ErasureLog(data), partial(self._tell_all, "erased"))
         self._stack.callback(asyncio.create_task(file.run()).cancel)
         self.owner = Owner(verifier, self._clock, len(self.lives), process.batch_recorder(self._config, verifier))
-        while not self.owner.runner.measured:
-            await asyncio.sleep(WATCH_EVERY_S / 10)
         return files_for_phones(model.name, verifier.text)
 
     async def _keep(self, number: int) -> None:
