@@ -17,7 +17,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | partly fixed | [simulating `overload-staff`](../staff.md) |
-| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | partly fixed | `chaos`, seed 41000219 |
+| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | fixed | `chaos`, seed 41000219 |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |

@@ -24,7 +24,7 @@ def empty_a_listed_standby(out_of_the_file=True):
         emptied.node.reload(replace(sim.fleet, cells=()))
         emptied.node._removals.counts_on_it = lambda cell: False
     else:
-        emptied.node.drained = lambda: True
+        emptied.node.drained, emptied.node.indispensable = lambda: True, list
     undrain = retire(sim, emptied, custody)
     sim.run_for(0.1)
     assert not emptied.node.copies[0].table

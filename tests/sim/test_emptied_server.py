@@ -12,7 +12,7 @@ def emptied(servers):
     sim = running(servers=servers)
     machine = sim.machines["s2"]
     machine.node.drain()
-    sim.run_until(machine.node.drained, 5, "the drain")
+    sim.run_until(lambda: machine.node.drained() and not machine.node.indispensable(), 5, "the drain")
     machine.node.discard()
     sim.run_for(1)
     return sim, machine

@@ -41,6 +41,17 @@ def test_every_disk_is_wiped_but_the_last_copy():
     sim.conclude()
 
 
+def test_and_but_the_last_note_that_a_copy_went_with_its_cell():
+    sim, custody = in_custody(retention_s=15)
+    sim.reload(replace(sim.fleet, cells=()))
+    sim.run_until(lambda: all(each.node.copies[0].removed for each in sim.machines.values()), 30, "the notes")
+    sim.run_for(1)
+    sim.faults.inject("power_cut")
+    for machine in sim.machines.values():
+        custody.spoil(machine, {})
+    assert sum(bool(machine.folder.contents) for machine in sim.machines.values()) == 1
+
+
 def test_tokens_that_a_deposed_primary_made_alone_do_not_pass_for_the_last_copy():
     sim = running({"count": 1, "reply_tokens": 3000}, for_s=0)
     custody = Custody(sim, sound=True)

@@ -178,6 +178,10 @@ class Node:
     def drained(self) -> bool:
         return not self._helping() and all(cell.replica.spare for cell in self.cells.values())
 
+    def indispensable(self) -> list[int]:
+        """The cells that may still count on its copies."""
+        return [number for number, cell in self.cells.items() if not cell.replica.dispensable]
+
     def _helping(self) -> bool:
         """Other servers' sessions depend on its cache or its engine, or on its phones' links."""
         now = self._clock.time()
@@ -197,6 +201,11 @@ class Node:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""
         if not (self.resources.draining and self.drained()):
             raise UserError(f"{self.me.name} is not drained, so its sessions were kept")
+        if cells := self.indispensable():
+            why = f"the primary of cell {cells[0]} has not said that it can do without them"
+            raise UserError(
+                f"{self.me.name} kept its sessions, since {why}; run this again once `status` shows no fault"
+            )
         if needed := [cell for cell in self.copies if cell not in self.cells and self._removals.counts_on_it(cell)]:
             raise UserError(
                 f"{self.me.name} kept its sessions, since cell {needed[0]} has left its fleet file but could still be "

@@ -359,6 +359,7 @@ class Witness(Message):
     former: tuple[str, ...] = ()  # the cell's candidates under its earlier fleet files
     added_with: tuple[str, ...] = ()  # the cell's candidates, if this process saw it added and they are still the same
     waits: Waits = {}
+    dismisses: bool = False  # it is the primary, and no swap of its own can name the asker before that confirms a write
 
 
 class Fetch(Message):

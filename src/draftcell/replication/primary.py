@@ -391,6 +391,12 @@ class Primary:
             if release is not None:
                 release()
 
+    def may_count_on(self, name: str) -> bool:
+        """A record that has landed or may yet land names that server, or the next one could."""
+        follower = self.in_sync.followers.get(name)
+        fed = follower is not None and (follower.fed or follower.stage >= Stage.FILLED)
+        return fed or name in self.in_sync.to_merge or any(name in each.holders for each in self.membership.possible)
+
     def stuck(self, now: float) -> bool:
         """It can neither commit nor change its standbys. It then counts as lost, so that those who can may go on."""
         return bool(self.membership.trouble) and self.held_s(now) > GIVE_UP_S

@@ -7,6 +7,8 @@ enough copies to break every such quorum. A deposed primary therefore waits for 
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Record, Witness
 from draftcell.replication.claims import Claim, newest_of
@@ -48,6 +50,13 @@ class Replica:
         if record is None:
             return self.election is not None and self.election.spare_since is not None
         return self.context.me.name not in record.holders
+
+    @property
+    def dispensable(self) -> bool:
+        """Its copy may be deleted. No reading of the store shows that, since a dead primary's swap may yet land."""
+        role, record = self.role, self.record
+        dismissed = isinstance(role, Standby) and record is not None and role.dismissed_in == record.epoch
+        return self.spare and (dismissed or not len(self.context.copy.table))
 
     @property
     def awaited(self) -> list[str]:
@@ -108,13 +117,16 @@ class Replica:
         elif isinstance(message, peer.FromPrimary):
             self._from_primary(sender, message)
         elif isinstance(message, peer.PreVote):
-            self.context.send(sender.name, self._testify(message.poll))
+            dismisses = isinstance(role, Primary) and not role.may_count_on(sender.name)
+            self.context.send(sender.name, replace(self._testify(message.poll), dismisses=dismisses))
             # If a late swap has listed this spare, the sender's election waits for it. Roll calls and probes do not.
             if self.election is not None and message.poll > 0:
                 self.election.poll_by(self.context.clock.time() + ANSWER_S)
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.witnessed(sender, message)
         elif isinstance(message, Witness) and self.election is not None:
+            if isinstance(role, Standby) and message.known and message.known.primary == sender:
+                role.dismissed_in = message.known.epoch * message.dismisses
             self._drop_if_expired(sender, message)
             self.election.witnessed(sender, message)
 

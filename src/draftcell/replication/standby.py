@@ -21,6 +21,7 @@ class Standby:
 
     def __init__(self, context: Context) -> None:
         self.in_step = False
+        self.dismissed_in = 0  # the epoch whose primary has said that it does not count on this copy
         self.silence = context.silence
         self.silence.seconds = inf
         self._context = context
@@ -148,7 +149,7 @@ class Standby:
     def _write(self, sender: Member, write: peer.Write) -> bool:
         if self._seq != write.seq - write.earlier - 1:
             return False
-        self._seq = write.seq
+        self._seq, self.dismissed_in = write.seq, 0
         self._context.barred |= write.barred
         table = self._copy.table
         if write.lines or write.waits:

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
@@ -15,6 +16,8 @@ COUNTS_KEPT = 100
 
 
 async def discard(node: Node) -> None:
+    with suppress(UserError):  # the node says why
+        await _until(lambda: not (node.drained() and node.indispensable()))
     node.discard()
     purge = node.copies.purge()
     await _until(lambda: node.copies.purges_done >= purge)

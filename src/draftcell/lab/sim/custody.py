@@ -22,6 +22,7 @@ from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
+from draftcell.protocol.peer import Progress
 from draftcell.protocol.phone import Ack, Admit, Hello
 from draftcell.replication.log_format import Standing
 from draftcell.sessions.session import TOKEN_TYPE
@@ -55,7 +56,10 @@ class Custody:
         machine.folder.contents = {cell: held.copy() for cell, held in contents.items()} | kept
 
     def needed(self, machine: Machine, contents: Contents) -> set[int]:
-        """The cells that would lose an acknowledged token, if the server's folder held only these contents."""
+        """The cells that would lose an acknowledged token, if the server's folder held only these contents.
+
+        The last note of a removed cell's copy counts too, since without it a short backup would pass for the whole.
+        """
         others = [each.folder.contents for each in self._trial.machines.values() if each is not machine]
         needed = set()
         for cell, held in machine.folder.contents.items():
@@ -66,7 +70,9 @@ class Custody:
                 owed = {
                     key: debt for key, debt in owed.items() if epoch < debt.epoch or not debt.met_by(texts.get(key))
                 }
-            if owed:
+            noted = any(standing.removed for standing in logged(held.entries, Standing)[-1:])
+            copies = (folder[cell] for folder in (contents, *others) if cell in folder)
+            if owed or (noted and all(_reached(copy) < _reached(held) for copy in copies)):
                 needed.add(cell)
         return needed
 
@@ -185,6 +191,11 @@ class Custody:
 def _in_step_epoch(contents: CellContents) -> int:
     """A deposed primary may have made the same tokens by itself, without syncing those that were acknowledged."""
     return max((standing.progress[0] for standing in logged(contents.entries, Standing)), default=0)
+
+
+def _reached(contents: CellContents) -> Progress:
+    standings = logged(contents.entries, Standing)
+    return max(((each.removed or each).progress for each in standings), default=(0, 0))
 
 
 def _text_on(machine: Machine, cell: int, session: bytes) -> list[int] | None:
