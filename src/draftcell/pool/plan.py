@@ -15,6 +15,7 @@ from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
 
 COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow unevenly and a copy cannot be divided
+SPARE_ORDER_S = 0.00025  # the least prefill for which a copy that no promise needs is worth the two servers' CPU
 
 
 @dataclass
@@ -53,7 +54,8 @@ def make_plan(before: Snapshot) -> Plan:
         if risk.pressing and max(left_s) <= 0 and (risk is not move or pool.leaving[HOME]):
             copies.hurry(risk, every=risk is failover or risk is move)
     for row in np.flatnonzero(pool.idle & pool.standbys & ~pool.leaving).tolist():
-        copies.cover(Risk(pool, pool.whole > 0, pool.rows == row, inf, pool.speeds[row].batch_s), Rank.SPARE)
+        behind = pool.planned[row] >= SPARE_ORDER_S * pool.speeds[row].tokens_s
+        copies.cover(Risk(pool, behind, pool.rows == row, inf, pool.speeds[row].batch_s), Rank.SPARE)
     copies.fill_home()
 
     # With no lender, a drain waits for the copies. If they do not catch up in time, it waits for replies to end.
