@@ -17,7 +17,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | partly fixed | [simulating `overload-staff`](../staff.md) |
-| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | fixed | `chaos`, seed 41000219 |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
@@ -36,6 +35,9 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | fixed | `chaos`, seed 41000219 |
+| [The garbage collector could stop a server during an expiry](collector-stops-an-expiry.md) | fixed | `chaos`, seed 60000969 |
+| [A lone standby waited for its lost primary](lone-standby-waits-for-its-primary.md) | fixed | `chaos`, seed 60000939 |
 | [One process admits more riders than it can serve](one-process-admits-too-many.md) | fixed | running `hub` with a single worker |
 | [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |

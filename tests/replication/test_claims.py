@@ -133,3 +133,9 @@ def test_a_recovery_is_not_left_to_a_server_that_a_restored_store_calls_a_spare(
     """Only c remembers the record that names b, so b runs no election."""
     answers = {A2: WIPED, B: says(known=LATER), C2: says(whole=False, known=Record(5, 11, A, (B, C))), D: LOST}
     assert isinstance(verdict(A2, answers, stored=LATER, all_heard_s=0.1), Claim)
+
+
+def test_a_standby_that_only_its_silent_primary_could_back_recovers_the_cell_in_doubt():
+    record, answers = Record(5, 9, A, (B,), skips=True), {B: LOST, C: LOST, D: LOST}
+    claim = verdict(B, answers, record, waited_s=5, ignored_s=5, all_heard_s=5)
+    assert claim.record.quorum and claim.record.unmerged == ("a",)

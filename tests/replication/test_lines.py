@@ -1,11 +1,14 @@
 """The rules of expiry, as tables."""
 
+import gc
 import random
 
 import pytest
+from folders import piece
 
 from draftcell.sessions import lines
 from draftcell.sessions.lines import CLOSED, stamp_of
+from draftcell.sessions.table import Table
 
 EARLIER, OWN, OTHER = 9, 5, 2
 NOW = stamp_of(OWN, 40)
@@ -64,3 +67,19 @@ def test_through_any_recoveries_sessions_expire_in_order_and_within_a_span_of_th
         gone = [lines.expired(stamp, marks) for stamp in stamps]
         assert gone == sorted(gone, reverse=True)
         assert served_s - retention_s - lines.span_s(retention_s) <= sum(gone) <= max(served_s - retention_s - 1, 0)
+
+
+def test_the_collector_may_free_an_archived_session_in_the_middle_of_an_expiry():
+    class Collecting(bytes):
+        def __hash__(self):
+            if armed:
+                seats.clear()
+                gc.collect()
+            return super().__hash__()
+
+    table, armed = Table(), False
+    seats = [table.open(Collecting(b"id"), piece(1).head)]
+    table.release(seats[0], seats[0].version)
+    armed = True
+    table.meet({table.line: (9, 5)})
+    assert table.get(b"id") is None

@@ -157,6 +157,8 @@ def decide(poll: Poll) -> Claim | str:
     aside = poll.me == record.primary and poll.answers[poll.me].condition.stalled
     counted_on = poll.unheard if record.unmerged else poll.silent(record.holders)
     off_site = record.site and poll.request is None and poll.answers.keys().isdisjoint(record.on_site)
+    unbacked = record.skips and record.backers == (poll.me,) and poll.awaited == [record.primary.name]
+    aside |= unbacked and poll.request is None  # no takeover can do without that primary, but a recovery can
     if poll.listed and not (aside or off_site) and not set(counted_on) & (poll.gone or set()):
         return _take_over(poll, record)
     return _recover(poll, record)

@@ -256,7 +256,7 @@ class Table:
         return list(self.sessions.values())
 
     def _referred_to(self) -> Iterable[Session]:
-        return (dict(self._lent) | self.sessions).values()
+        return (dict(self._lent.items()) | self.sessions).values()
 
     def _with_memory(self, pieces: list[Piece]) -> list[Session]:
         return self.in_memory() + list(self._read(piece for piece in pieces if piece.session not in self.sessions))
