@@ -462,3 +462,20 @@ def test_a_history_holds_and_catches_its_mutant(mutant, monkeypatch):
     monkeypatch.setitem(BUGS, mutant, edits)
     with planted(mutant), pytest.raises((AssertionError, ViolationError)):
         history()
+
+
+@pytest.mark.parametrize("restored", [SITE, SITE[:1]], ids=["both", "the home"])
+def test_a_cut_off_site_uses_an_epoch_again_only_if_both_of_its_folders_have_forgotten_it(restored):
+    sim, epochs = sited({"count": 1, "reply_tokens": 5, "think_s": 900}), []
+    machines = [sim.machines[name] for name in SITE]
+    cut(sim)
+    backups = {name: sim.machines[name].folder.copy() for name in restored}
+    for contents in ({}, backups):
+        start = sim.faults.inject_into("kill", machines)
+        for name, held in contents.items():
+            sim.machines[name].folder.contents = held
+        start()
+        sim.run_for(5)
+        assert leaders(sim) == [HOME]
+        epochs.append(machines[0].status(0).epoch)
+    assert (epochs[0] == epochs[1]) == (restored == SITE)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from simulated import Probe, flowing, running
 
 from draftcell.cell.node import Node
+from draftcell.engine.seating.board import Board
 from draftcell.lab.sim.custody import Custody, texts_in
 from draftcell.lab.sim.disk import ERASURES, CellContents, Replies
 from draftcell.lab.sim.erasing import EraseCommand
@@ -50,6 +51,13 @@ def test_and_but_the_last_note_that_a_copy_went_with_its_cell():
     for machine in sim.machines.values():
         custody.spoil(machine, {})
     assert sum(bool(machine.folder.contents) for machine in sim.machines.values()) == 1
+
+
+def test_a_notice_that_is_published_before_it_is_saved_is_caught(monkeypatch):
+    running(notice_bytes=300)
+    monkeypatch.setattr(Board, "publish", lambda board, saved, done: done(""))
+    with pytest.raises(ViolationError, match="a notice of cell 0 was published"):
+        running(notice_bytes=300)
 
 
 def test_tokens_that_a_deposed_primary_made_alone_do_not_pass_for_the_last_copy():

@@ -40,6 +40,7 @@ class Cluster:
         self.riders: dict[int, Rider] = {}
         self.rows: list[dict[str, Any]] = []  # the history, in the order written and by the world's clock
         self.on_machine: Callable[[Machine], object] = lambda machine: None
+        self.on_published: Callable[[int, bytes], object] = lambda cell, session: None
         self.start_s = self.world.now
         self.fleet = fleet
         self._staff: set[str] = set()

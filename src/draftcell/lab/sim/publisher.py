@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from draftcell.lab.scenario import notices
 from draftcell.lab.sim.machine import Machine
-from draftcell.models.notices import PUBLISH_WITHIN_S, checked
+from draftcell.models.notices import PUBLISH_WITHIN_S, checked, read
 
 if TYPE_CHECKING:
     from draftcell.lab.sim.cluster import Cluster
@@ -50,5 +50,6 @@ class Publisher:
 
     def _done(self, text: str, objection: str) -> None:
         if text == self._text and not objection:
+            self._cluster.on_published(self._cell, bytes.fromhex(read(checked(notices.body(text))).version))
             self._cluster.rows.append(notices.published(self._cell, text, self._first_at, self._cluster.world.now))
             self._next()

@@ -1,11 +1,13 @@
 """Safety, checked at every step from outside the core: from what servers send, what disks hold and what is recorded.
 
 - When a phone is sent an admission or a token, two disks have synced it. If a primary sends it, one is its own.
+  Two have also synced a notice by the time that its publisher is answered.
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
   In a cell that is in doubt, they may lack what only the missing server's disk has.
   One that says that it has yet to get the archive may lack what was shown before it was listed.
+  So may a site's disk until it has caught up in the site's own term, since that record lists nobody who can take over.
   Where the record names a site, one of its two servers has each token, and if both do, no other need.
 - One process at most serves phones in each epoch, and the record's epoch never falls.
 """
@@ -85,6 +87,7 @@ class Watch:
         self._early: set[tuple[int, Member]] = set()  # by cell: those that said so when they were last seen running
         self._records: dict[int, Record] = {}
         cluster.on_machine = self._attach
+        cluster.on_published = self._published
         cluster.store.on_change = self._recorded
 
     def excuse(self, session: bytes) -> None:
@@ -124,14 +127,11 @@ class Watch:
         on_disk.add(pieces := archived + logged(bodies, Piece))
         self._served.synced(machine, cell)
         standing, known = logged(bodies[:1], Standing)[0], self._records.get(cell)
-        if (
-            (record := standing.record)
-            and known
-            and record.site
-            and record.epoch > known.epoch
-            and self._own(machine, record)
-        ):
-            self._recorded(cell, msgspec.json.encode(replace(record, quorum=len(record.members))))  # like a recovery's
+        if (record := standing.record) and known and record.site and self._own(machine, record):
+            if again := self._forgotten(cell, record):  # by both folders of a site that has nothing else to go by
+                del self._leaders[cell, record.epoch]
+            if again or record.epoch > known.epoch:
+                self._recorded(cell, msgspec.json.encode(replace(record, quorum=len(record.members))))  # as a recovery
         if not standing.whole:
             machine.folder.archive(cell).memory = Memory()
         for piece in pieces:
@@ -228,6 +228,10 @@ class Watch:
             return
         self._fail(f"{machine} showed {length} tokens of session {session.hex()} in cell {cell}, which {wrong}")
 
+    def _published(self, cell: int, session: bytes) -> None:
+        if len(copies := [name for name, ever in self._ever_synced[cell].items() if session in ever]) < LEAST_COPIES:
+            self._fail(f"a notice of cell {cell} was published, which was synced only on {copies}")
+
     def _recorded(self, cell: int, value: bytes) -> None:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
         if before is not None and record.epoch < before.epoch and before.site and before.quorum:
@@ -249,7 +253,8 @@ class Watch:
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         self._early.discard((cell, record.primary))
         for member in self._running().intersection(record.backers):
-            early = self._cluster.machines[member.name].node_for(cell).copies[cell].early
+            copy = self._cluster.machines[member.name].node_for(cell).copies[cell]
+            early = copy.early or (tuple(record.names) == record.site and copy.in_step_epoch < record.epoch)
             (self._early.add if early else self._early.discard)((cell, member))
         disks = cache(lengths_on_disk)
         machines, doubt = self._cluster.machines.values(), (cell, record.dated, record.unmerged)
@@ -267,7 +272,8 @@ class Watch:
         leader = self._leaders.get((cell, record.epoch))
         if leader in (None, record.primary) or leader in self._running():
             return False
-        return not any(each.epoch >= record.epoch for each in self._on_disks(cell, but=record.unmerged))
+        on_disks = self._on_disks(cell, but=record.unmerged)
+        return not any(each.epoch >= record.epoch and each.primary != record.primary for each in on_disks)
 
     def _outdated(self, cell: int, record: Record, latest: Record) -> bool:
         """A process or a disk may know of a later record. If none can, this one is all that the cell has to go by."""
