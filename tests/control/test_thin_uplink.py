@@ -56,22 +56,16 @@ def test_a_phone_that_feigns_a_dead_channel_takes_few_seats():
     assert measured(np.r_[0.0005, np.ones(499)], 40).reserves.most_seats >= MAX_ADMITTED - 30
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/planned-moves-over-budget.md")
-@pytest.mark.timeout(900)  # a thousand phones for minutes of virtual time
 def test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink(tmp_path):
     whole = load_scenario("scarce-uplink")
     scenario = replace(whole, duration_s=62, faults=(replace(whole.faults[0], at_s=15),))
-    report = simulate(scenario, ControlSettings(), tmp_path)
+    assert simulate(scenario, ControlSettings(), tmp_path).held
     rows = [json.loads(line) for line in (tmp_path / "history.jsonl").open() if '"batch"' in line or '"ack"' in line]
     assert [row["server"] for row in rows if row["event"] == "batch"][-1] == 0
     before, after = (
         sum(len(row["tokens"]) for row in rows if row["event"] == "ack" and at <= row["t"] < at + 5) for at in (10, 23)
     )
     assert after > 0.9 * before
-    broken = {name: verdict.violations for name, verdict in report.promises.items() if not verdict.held}
-    if broken == {"fair": 1} and 2 < report.longest_wait_s < 2.1:
-        raise TimeoutError("one weak phone is late at the return home")
-    assert not broken
 
 
 def test_a_planned_move_finds_a_thin_uplink_clear_of_drafts():
