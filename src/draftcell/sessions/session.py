@@ -1,8 +1,7 @@
 """One copy of one session, and the pieces in which it passes between servers."""
 
 from array import array
-
-from msgspec import Struct
+from dataclasses import dataclass
 
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.peer import Head, Origin, Piece, Rank, Version
@@ -20,7 +19,8 @@ def version_of(piece: Piece) -> Version:
     return Version(piece.touched, piece.rank, length, hash_of(piece.tokens, piece.before), piece.engine)
 
 
-class Session(Struct, weakref=True):
+@dataclass(slots=True, weakref_slot=True)
+class Session:
     """One request, its owner, and its reply so far."""
 
     id: bytes
