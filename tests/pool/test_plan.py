@@ -11,7 +11,7 @@ from pool.snapshots import SPEED, snapshot, verifier
 
 from draftcell.pool.plan import make_plan
 from draftcell.pool.snapshot import NOWHERE
-from draftcell.protocol.lending import Rank
+from draftcell.protocol.lending import Rank, Speed
 
 BUSY, FULL, LEAVING = verifier(sessions=100), verifier(sessions=240), verifier(leaving_s=14.0)
 SLOW = verifier(replace(SPEED, batch_s=0.3, chunk_s=0.39, turns_s=27))
@@ -111,6 +111,13 @@ def test_no_copy_goes_to_a_verifier_that_must_not_have_the_text():
 
 def test_an_idle_standby_copies_what_nothing_needs():
     assert make_plan(snapshot(3, [200], idle=[False, False, True])).orders == {(2, 0): Rank.SPARE}
+
+
+def test_a_quick_standby_tops_a_copy_up_only_once_that_is_worth_an_order():
+    verifiers = [verifier(Speed(0.01, 0.11, turns_s=25_000, tokens_s=100_000)) for _ in range(3)]
+    lacks = {(2, column): 100 if column < 20 else 10 for column in range(500)}
+    plan = make_plan(snapshot(verifiers, [200] * 500, lacks=lacks, idle=[False, False, True]))
+    assert plan.orders and all(column < 20 for _, column in plan.orders)
 
 
 @pytest.mark.parametrize(
