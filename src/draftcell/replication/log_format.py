@@ -25,9 +25,9 @@ class Standing(Struct, omit_defaults=True, gc=False):
     waits: Waits = {}  # as for `lines`
 
 
-_standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(list[Piece] | str)
+_standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(Piece | str)
 _MAP_STARTS = (*(bytes([first]) for first in range(0x80, 0x90)), b"\xde")  # in MessagePack
 
 
-def decode(entry: bytes) -> Standing | list[Piece] | str:
+def decode(entry: bytes) -> Standing | Piece | str:
     return _standings.decode(entry) if entry.startswith(_MAP_STARTS) else _others.decode(entry)

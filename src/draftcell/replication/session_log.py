@@ -142,7 +142,7 @@ class SessionLog:
         standing = Standing(
             self.record, False, table.clock, self.progress, self.removed, table.lines, waits=table.waits
         )
-        return [encode(entry) for entry in (standing, *blocks.values(), pieces)]
+        return [encode(entry) for entry in (standing, *blocks.values(), *pieces)]
 
     def stall(self) -> None:
         """The disk is known to take no writes, so nobody need wait to find that out. That ends when one is done."""
@@ -162,12 +162,11 @@ class SessionLog:
         for body in stored.entries:
             try:
                 match entry := decode(body):
-                    case list():
-                        for piece in entry:
-                            if piece.head is not None:
-                                piece.head = texts.joined(piece.head, blocks.__getitem__)
-                                table.sessions.pop(piece.session, None)
-                            table.merge(piece)
+                    case Piece():
+                        if entry.head is not None:
+                            entry.head = texts.joined(entry.head, blocks.__getitem__)
+                            table.sessions.pop(entry.session, None)
+                        table.merge(entry)
                     case Standing():
                         self._take_standing(entry)
                         archived |= {name: table.sessions.pop(name) for name in entry.gone if name in table.sessions}
@@ -210,7 +209,7 @@ class SessionLog:
         logged = self._logged
         new_texts: dict[str, str] = {}
         kept = [
-            each
+            encode(each)
             for piece in pieces
             if (each := piece if not piece.head and piece.session in logged else self._for_log(piece, new_texts))
         ]
@@ -218,7 +217,7 @@ class SessionLog:
         news = known if gone is not None else {} if known is before[-1] else lines.news(before[-1], known)
         asked = waits.news(before[-2] if gone is None else {}, now[-2])
         standing = encode(Standing(*now[:3], self.progress, self.removed, news, gone or [], rewriting, asked))
-        written = [standing, *map(encode, new_texts.values()), encode(kept), *[standing] * (gone is not None or now != before)]
+        written = [standing, *map(encode, new_texts.values()), *kept, *[standing] * (gone is not None or now != before)]
         self._standing = now
         self._log_bytes += sum(map(len, written))
         return written
