@@ -33,7 +33,7 @@ async def run_server(launch: Launch) -> None:
 
 async def _run(config: Config, keeper: Keeper, signals: Signals) -> None:
     workers = plan_workers(config.fleet, config.launch.name, usable_cores(), config.launch.workers)
-    if workers.count == 1 and (site.model.max_batch <= 64 or site.server.disk_only):
+    if workers.count == 1:
         await run_alone(config, keeper, signals)
     else:
         from draftcell.server.hub.parent import run_parent
