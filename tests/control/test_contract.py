@@ -112,3 +112,18 @@ def test_any_order_of_calls_gives_batches_orders_and_shares_that_can_be_used(pol
     for step in primary.rng.choices(steps, [2, 0.5, 3, 4, 4, 2], k=3000):
         step()
     assert primary.turns > 100
+
+
+@pytest.mark.parametrize(("phone", "away_s", "known"), [("ann", 2, True), ("ann", 60, False), ("bob", 2, False)])
+def test_only_a_phone_that_is_soon_back_in_its_seat_drafts_as_it_did(phone, away_s, known):
+    control = make_controller(ControlSettings(), CellSettings(id=0, home="s0"), VerifierCost(4))
+    control.seat(0, "ann", 100.0)
+    newcomers = control.start(0, 100.0, 500, 0)
+    control.drafted(0, 100.1, 1, Draft(0, [1], False, stamp(100.0), 5, 5000), 23)
+    control.plan(100.1)
+    control.stop(0, 100.1)
+    usual = control.start(0, 100.1, 500, 0)
+    control.unseat(0, 101.0)
+    control.seat(0, phone, 101.0 + away_s)
+    assert usual != newcomers
+    assert control.start(0, 101.0 + away_s, 500, 0) == (usual if known else newcomers)

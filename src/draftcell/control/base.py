@@ -27,6 +27,7 @@ from draftcell.settings import CellSettings, ControlSettings
 
 PLAN_EVERY_S = 0.25
 OWN_VERIFIER = 0
+KNOWN_FOR_S = 30.0  # a phone that is back in its seat this soon is not measured again. See journal/hub.md.
 
 
 class Room(Struct, gc=False):
@@ -85,6 +86,8 @@ class Controller:
         self.share = np.full(MAX_SEATS, FLOOR)
         self.least_share = np.full(MAX_SEATS, FLOOR)  # what each phone needs in order to be heard
         self._walked_out_after = np.full(MAX_SEATS, np.nan)  # the turn since which it has left a batch
+        self._phones = [0] * MAX_SEATS  # a hash of the last in each seat
+        self._left_at = [-np.inf] * MAX_SEATS
         self._shares_changed = False
         self._equalised_at = self._seated_at = -np.inf
         self._set_up()
@@ -98,13 +101,15 @@ class Controller:
         self._seated_at = now
         self.served_at[seat] = -np.inf
         self.share[seat] = self.least_share[seat] = FLOOR
-        self.estimates.reset(seat)
-        self.trust.reset(seat)
         self.uploads.reset(seat)
+        if hash(phone) != self._phones[seat] or now > self._left_at[seat] + KNOWN_FOR_S:
+            self._phones[seat] = hash(phone)
+            self.estimates.reset(seat)
+            self.trust.reset(seat)
 
     def unseat(self, seat: int, now: float) -> None:
         self.stop(seat, now)
-        self.seated[seat] = False
+        self.seated[seat], self._left_at[seat] = False, now
         self.drafts[seat].clear()
         self.guesses.unseat(seat)
 

@@ -54,7 +54,10 @@ class Flow(Controller):
 
     def seat(self, seat: int, phone: str, now: float) -> None:
         super().seat(seat, phone, now)
-        self.bidders[seat] = Bidder(seat, self.market, self._auction, self.drafts[seat], now, now)
+        bidder = Bidder(seat, self.market, self._auction, self.drafts[seat], now, now)
+        if self._timed[seat] and not self.uplink.padded:  # a plan for heavy drafts counts on the share that it had
+            bidder.plan = self.bidders[seat].plan
+        self.bidders[seat] = bidder
         self._grants.forecast.ordered(seat, 0, now)
         self._news = True
 

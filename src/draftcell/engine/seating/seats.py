@@ -37,7 +37,8 @@ class Seats:
         self.ended = 0  # as of the last review, the seats whose replies need no more turns
         self.table = table
         self.controller = controller
-        self._free = list(reversed(range(MAX_SEATS)))
+        # By a hash of the phone that last had each, and the longest free first. So one that returns gets its own again.
+        self._free = {number: number for number in range(MAX_SEATS)}
         self._unshared: dict[str, Seat] = {}  # in the order that they came
         self._wishes: Mapping[int, float] = {}
         self._uploading: set[Seat] = set()
@@ -81,7 +82,8 @@ class Seats:
 
     def reserve(self, phone: str, now: float) -> Seat:
         """Keep a seat for a phone. It has no share until the next call of `share_out`."""
-        seat = self.by_phone[phone] = Seat(self._free.pop(), phone, self.served_s + SEAT_KEPT_S)
+        number = self._free.pop(hash(phone) if hash(phone) in self._free else next(iter(self._free)))
+        seat = self.by_phone[phone] = Seat(number, phone, self.served_s + SEAT_KEPT_S)
         self.by_number[seat.number] = seat
         self.controller.seat(seat.number, phone, now)
         if len(self) - len(self._unshared) > MAX_ADMITTED:
@@ -124,7 +126,7 @@ class Seats:
     def free(self, seat: Seat, now: float) -> None:
         self.end_request(seat)
         del self.by_phone[seat.phone], self.by_number[seat.number]
-        self._free.append(seat.number)
+        self._free[hash(seat.phone)] = seat.number
         self.controller.unseat(seat.number, now)
         self.table.remove(seat.phone)
         if self._unshared.pop(seat.phone, None) is None and self._unshared:
