@@ -16,6 +16,8 @@ from draftcell.verifier.shares import ROUND_S, cache_shares, prefill_speedup, ro
 LINGER_PART = 0.25  # of a batch's fixed cost
 LONGEST_LINGER_S = 0.01
 PACKING_S = 0.002  # for a slice to reach the verifier
+EARLY_STEP_S = 0.002
+SHORT_BATCHES = 0.01  # that may start late or not be full. Fewer would save less than the staler drafts cost.
 
 
 class Owner:
@@ -33,6 +35,7 @@ class Owner:
         self._running = self._cached = 0
         self._invited: dict[Tenant, tuple[float, int]] = {}  # when each one's next slice is due, and its likely rows
         self._awaited: set[Tenant] = set()  # answered and due, so likely to send their next slices at once
+        self._early_s, self._ended_at = ROUND_S, 0.0  # slices are asked for this much sooner than they are due
         self._drafted = 0  # in the last batch
         self._linger: Timer | None = None
         self._cost = VerifierCost(slots(verifier))
@@ -94,7 +97,7 @@ class Owner:
         batches = (self._packer.rows + sum([due[1] for due in invited.values()])) // full
         at = max(self.runner.due_at, now) + batches * self._cost.predict(full, self._drafted) - PACKING_S
         self._invited = invited | {tenant: (at := min(at, now + 2 * ROUND_S), rows)}
-        tenant.invite(at)
+        tenant.invite(at - self._early_s)
 
     def _feed(self) -> None:
         """A batch that is not full waits for the running one, and then a little for the slices that are due."""
@@ -114,6 +117,9 @@ class Owner:
             for place, verdict in zip(places, verdicts, strict=False):
                 pending.verdicts[place] = verdict
         self._answer(verified.typical)
+        short = len(batch.jobs) < self._verifier.max_batch or verified.start > self._ended_at + EARLY_STEP_S / 10
+        self._early_s = min(max(self._early_s + EARLY_STEP_S * (short - SHORT_BATCHES), 0.0), ROUND_S)
+        self._ended_at = verified.end
         self._awaited = {each for each, due in self._invited.items() if due[0] <= verified.end and not each.unanswered}
         if self._linger is not None:
             self._linger.cancel()
