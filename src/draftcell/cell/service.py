@@ -191,6 +191,7 @@ class Service:
                 resources.prefill.budget.claim(self._context.cell, 0, now)
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
+            self.scheduler.controller.floor.level = self.guard.level()
             self.session_manager.starts.show_progress(self.helpers, now)
             if sentence := self.scheduler.meter.shut():
                 self._context.log(sentence)

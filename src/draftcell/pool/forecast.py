@@ -61,11 +61,11 @@ def may_host(host: Speed, heir: Speed) -> bool:
 def hosting(host: Speed, heir: Speed, round_s: float = 0.0) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
-    The two share the slack. A full helper has no time for a quicker pace than its own round, so that takes from the
-    prefill. A batch's time of it is left, since copies always trail their texts.
+    The wait gets less of the slack, since early turns cost less than copies. A full helper has no quicker pace than its
+    own round, so that takes from the prefill. A batch's time of it is left, since copies always trail their texts.
     """
     left_s = max(hosting_slack_s(host, heir), LEAST_HOSTING_S)
-    after_s = max(MARGIN * left_s / 2, min(round_s, ROUND_S) - 2 * host.batch_s)
+    after_s = max(MARGIN * left_s / 2.5, min(round_s, ROUND_S) - 2 * host.batch_s)
     return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
 
 

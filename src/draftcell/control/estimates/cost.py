@@ -45,6 +45,7 @@ class VerifierCost:
         self._shortest = inf, (0, 0, 0)  # of all batches: its time, and its sequences, drafts and prefill
         self._longest_s = 0.0
         self.busy_s = self.prefill_s = 0.0  # in all its batches so far
+        self.usual_s = GUESS_S  # of a recent batch, with its drafts and prefill
         self._error = 0.0  # of a prediction, as a part of it
         self._batches = 0
         self.largest = 0  # batch so far
@@ -61,6 +62,7 @@ class VerifierCost:
         self._fresh.append((1, sequences, drafted, prefilled, seconds))
         self._batches += 1
         self.busy_s += seconds
+        self.usual_s += (seconds - self.usual_s) / min(self._batches, MEMORY_BATCHES / 4)
         self._shortest = min(self._shortest, (seconds, (sequences, drafted, prefilled)))
         self._longest_s = max(self._longest_s, seconds)
         self.prefill_s += prefilled * self._fitted_prefill_s

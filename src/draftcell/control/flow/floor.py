@@ -38,6 +38,7 @@ class RateFloor:
     def __init__(self, settings: ControlSettings, padded: bool) -> None:
         self.tokens_s = settings.least_floor_tokens_s
         self.starved = False  # turns are so few that nearly every phone is behind the floor
+        self.level = np.inf  # sessions on the verifier at home if its pool were even, if it may borrow
         self._named = settings.floor_tokens_s
         self._limits_seats = settings.admit_to_floor and settings.policy == "flow"
         self.seats = 1 if self._limits_seats and self._named != 0 else MAX_SEATS

@@ -64,8 +64,8 @@ class Market:
 
     @property
     def gap_s(self) -> float:
-        """Between this cell's batches, the lent ones too."""
-        return self.beat_s * self.home_slots_s / self.slots_s
+        """Between the batches that one session could be in. Any may take an offer, but each has only one host."""
+        return self.beat_s * min(self.home_slots_s / self.slots_s + self._away, 1)
 
     @property
     def fillers_are_few(self) -> bool:
@@ -183,6 +183,9 @@ class Market:
         losses = np.where(paying, np.maximum(max(self.slot_price - 1, 0) * drafted, losses), losses)  # by bare turns
         rates = (drafted + self.guessed) / choice.cycle_s * paying  # the others have just the floor
         each_s = (slots_s + self._cost.guests / self.beat_s) / (len(tokens) + self._cost.hosted)
+        # A cell that borrows wins fewer slots as its floor falls, which would then fall further.
+        even_s = self._cost.max_batch / self._cost.usual_s / self.floor.level
+        each_s, slots_s = max(each_s, even_s), max(slots_s, even_s * len(tokens))
         self.floor.review(rates, tokens, losses, slots_s, self._matched, self._elapsed_s, each_s)
 
     def _derive(self) -> None:

@@ -128,9 +128,11 @@ class Flow(Controller):
 
     def _buy(self, now: float, room: Room) -> tuple[Ints, Ints]:
         seats = np.flatnonzero(self.waiting)
-        if len(seats) > room.slots:
-            seats = seats[self._auction.bids(now, self.market.slot_price)[seats].argsort()[-room.slots :]]
-        self.market.bought(now, len(seats), room.price or 0.0)
+        bids = self._auction.bids(now, self.market.slot_price)
+        seats, price = seats[bids[seats].argsort()[-room.slots :]], room.price or 0.0
+        if len(seats) and price > FREE_SLOT:  # loans gather, and go when the price dips, so it is less than they pay
+            price = float(bids[seats[(len(seats) - 1) // 2]])
+        self.market.bought(now, len(seats), price)
         return self._taken(now, seats)
 
     def _call(self, now: float, room: Room) -> tuple[Ints, Ints]:

@@ -115,7 +115,7 @@ class Borrower:
             self._settle(out, part, believed(out.hashes[part], out.engine, lent), lent.objections)
 
     def _send_due(self, most: int, now: float) -> None:
-        """Those that are half due go along, so that a helper's sessions fall into step and share their messages."""
+        """Those that are nearly due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
         own = placement.prefill.pace.speed
         after_s, _ = hosting(placement.slowest_host, own)
@@ -126,7 +126,7 @@ class Borrower:
             hosted = placement.hosted & (placement.host == number)
             if waits_s[hosted].max() <= pace_s:
                 continue
-            seats = hosted & (waits_s > pace_s - after_s / 2)
+            seats = hosted & (waits_s > pace_s - after_s / 4)
             bare = helper.stock.urgent_tokens or self._scheduler.deadlines.outgrown
             room = Room(most, helper.number, 0 if bare else NO_LIMIT, seats, due=True)
             room.price = helper.stock.price if helper.round_s > ROUND_S else None

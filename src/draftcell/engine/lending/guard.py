@@ -69,6 +69,11 @@ class Guard:
         pool = self._latest[0].pool if self._latest else None
         return self._placement.away if pool and pool.load < 1 / 2 and not pool.cell.on_site else 0
 
+    def level(self) -> float:
+        """See `RateFloor`."""
+        pool = self._latest[0].pool if self._latest and self._placement.invited else None
+        return pool.load * ROUND_S * pool.turns_s[HOME] if pool and pool.load else inf
+
     def shut(self, now: float, more: int = 0) -> bool:
         """New sessions wait for the forecast to fit for as long as a seat is kept. After that the cell thins out."""
         return now > self._open_at + SEAT_KEPT_S and self._thinning.places(len(self._placement.texts)) < more
