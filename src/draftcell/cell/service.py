@@ -153,7 +153,7 @@ class Service:
         composer = Composer(
             table, resources.verifier.text, lambda: resources.listener.named, resources.generation, primary.doubt.whole
         )
-        loads = self._seats_elsewhere, lambda: resources.lender.hosted, self.guard.borrowed
+        loads = self._seats_elsewhere, lambda: resources.lender.hosted, lambda: placement.away * self.guard.roomy
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self.engines = engines.Engines(placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
@@ -191,7 +191,7 @@ class Service:
                 resources.prefill.budget.claim(self._context.cell, 0, now)
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
-            self.scheduler.controller.floor.level = self.guard.level()
+            self.scheduler.controller.floor.level = self.guard.level
             self.session_manager.starts.show_progress(self.helpers, now)
             if sentence := self.scheduler.meter.shut():
                 self._context.log(sentence)

@@ -19,10 +19,8 @@ from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
 from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Rank
-from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.phone import Request
-
-EMPTY_REVIEW_S = 1.0  # between the reviews of a cell with no sessions
 
 
 class Guard:
@@ -33,6 +31,8 @@ class Guard:
         self.most_s = inf  # of prefill, that a failover has time for
         self.move_s = 0.0  # of prefill, that the planned handover would leave to do
         self.hosted = self.outgrown = False  # some sessions are on other verifiers; see `Plan`
+        self.load, self.level = 0.0, inf  # see `Snapshot` and `RateFloor`
+        self.roomy = False  # the cell may seat more than its own verifier could. A site must be able to manage alone.
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -61,19 +61,6 @@ class Guard:
         moving = placement.texts and placement.prefill.needed and (helper.engine or not helper.staying)
         return not moving or self._ready(now)
 
-    def full(self) -> bool:
-        return bool(self._latest and self._latest[0].pool.load > 1)
-
-    def borrowed(self) -> int:
-        """The seats that the cell may have beyond its own verifier's turns. A site must be able to manage alone."""
-        pool = self._latest[0].pool if self._latest else None
-        return self._placement.away if pool and pool.load < 1 / 2 and not pool.cell.on_site else 0
-
-    def level(self) -> float:
-        """See `RateFloor`."""
-        pool = self._latest[0].pool if self._latest and self._placement.invited else None
-        return pool.load * ROUND_S * pool.turns_s[HOME] if pool and pool.load else inf
-
     def shut(self, now: float, more: int = 0) -> bool:
         """New sessions wait for the forecast to fit for as long as a seat is kept. After that the cell thins out."""
         return now > self._open_at + SEAT_KEPT_S and self._thinning.places(len(self._placement.texts)) < more
@@ -81,7 +68,7 @@ class Guard:
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
         settled = self._latest is not None and not (placement.texts or helpers.changed or self._latest[0].seats.size)
-        due = now >= self._reviewed_at + (EMPTY_REVIEW_S if settled else REFRESH_EVERY_S)
+        due = now >= self._reviewed_at + (STATUS_EVERY_S if settled else REFRESH_EVERY_S)
         if due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
@@ -183,6 +170,7 @@ class Guard:
         if not (placement.prefill.needed or busy or (around.lenders and own.sessions > ROUND_S * own.speed.turns_s)):
             helpers.follow([], now)  # with no caches, a verifier that has the turns needs no pool
             self._latest, self.inheritable_at, helpers.changed, placement.homeless = None, inf, False, False
+            self.load = 0.0
             return
         hosts = [helpers.numbered[number].name for number in set(placement.host[placement.host > HOME].tolist())]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)
@@ -236,6 +224,8 @@ class Guard:
         placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
         placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
         self._sent.append(0)
+        self.load, self.roomy = pool.load, pool.load < 1 / 2 and not around.on_site
+        self.level = pool.load * ROUND_S * pool.turns_s[HOME] if placement.invited else inf
         if pool.leaving.any():  # its texts count on two verifiers, and its room will soon be back
             self._restarting_until = now + LEAVE_WITHIN_S
         # Newcomers may have had their seats since before this verifier inherited any turns.

@@ -14,11 +14,10 @@ from typing import cast
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, VerifierCost
+from draftcell.control.estimates.cost import DELAY_SMOOTHING, LONGEST_WAIT_S, RESERVE_S, VerifierCost
 from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
 from draftcell.engine.lending.offers import Offers
-from draftcell.engine.lending.price import DEAREST, next_price
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
@@ -34,7 +33,9 @@ from draftcell.sessions.running_hash import EMPTY, hash_at
 from draftcell.sessions.session import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
-GUEST_SMOOTHING = 0.05
+DEAREST = 50.0  # tokens for a slot; only a turn that is due outbids it
+PRICE_STEP = 0.05  # at a batch with twice the winners that are wanted
+WANTED = 1.1  # winners for each slot. Guests come in lumps, so with just one many batches would have room.
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
 
 
@@ -92,16 +93,17 @@ class Lender:
 
     @property
     def price(self) -> float:
-        """Of a slot. It lapses on a verifier that has fallen idle."""
+        """Of a slot, for a guest as for this server's own riders. It lapses on a verifier that has fallen idle."""
         return 0.0 if self._clock.time() > self._priced_until else DEAREST if self._closed else self._price
 
     def reprice(self, winners: int, slots: int, guests: int, closed: bool) -> None:
         """At each batch. A verifier is `closed` while it gives only the turns that are due."""
         now = self._clock.time()
         self._cost.hosted = self.hosted
-        self._cost.guests += GUEST_SMOOTHING * (guests - self._cost.guests)
+        self._cost.guests += DELAY_SMOOTHING * (guests - self._cost.guests)
         if not closed:
-            self._price = next_price(self._price * (now <= self._priced_until), winners, slots)
+            step = min(PRICE_STEP * (winners / (WANTED * max(slots, 1)) - 1), 2 * PRICE_STEP)
+            self._price = min(max(self._price * (now <= self._priced_until) + step, 0.0), DEAREST)
         self._priced_until, self._closed = now + RESERVE_S, closed
 
     def left_s(self, now: float) -> tuple[Ints, Floats]:

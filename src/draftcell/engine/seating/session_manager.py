@@ -83,7 +83,7 @@ class SessionManager:
         self._prefill = scheduler.placement.prefill
         self._room = room
         self._engines = engines
-        self._admission = Admission(room, self._seats.by_phone, guard.full)
+        self._admission = Admission(room, self._seats.by_phone, lambda: guard.load > 1)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
