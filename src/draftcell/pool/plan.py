@@ -31,6 +31,7 @@ class Plan:
     failover: Risk
     move: Risk  # with no heirs unless one is wanted
     lost: dict[int, Risk]  # of helpers, by row
+    outrun: set[int]  # those whose loss would stop fitting before more copies were made, so they give only due turns
 
 
 def make_plan(before: Snapshot) -> Plan:
@@ -62,9 +63,12 @@ def make_plan(before: Snapshot) -> Plan:
     draining = left_s[HOME] > 0 and not pool.staying.any() and move.prefill_s > MARGIN**2 * MOVE_S
     outrun = failover.pressing and pool.cell.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
     outgrown, limits = bool(draining or (pool.survivable and outrun)), _limits(pool, failover)
+    growth = MOVE_S * pool.turns_s * pool.hosted / pool.sessions.clip(1)
+    fast = {row for row, risk in lost.items() if (risk.most_s - risk.prefill_s) * risk.rates.sum() < growth[row]}
+    fast = {row for row in fast if lost[row].pressing and pool.may_host[row] and not pool.leaving.any()}
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
     moves += [each for each in level(pool, free) if each.column not in placed]
-    return Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost)
+    return Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast)
 
 
 def _moved(pool: Snapshot, moves: list[Move]) -> Snapshot:

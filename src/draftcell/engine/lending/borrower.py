@@ -142,8 +142,8 @@ class Borrower:
         for out in self._out.values():
             lent[out.lender.number] += len(out.turns) - out.answered
         for number, count in enumerate(counts):
-            if not (count and (helper := helpers[number]).up) or helper.round_s > ROUND_S:  # a full one sells nothing
-                continue
+            if not (count and (helper := helpers[number]).up) or helper.round_s > ROUND_S or helper.outrun:
+                continue  # a full one sells nothing
             stock, seats = helper.stock, winners & (placement.host == number)
             size = max(slots(speed := stock.speed) // 2, 1)
             enough = speed.turns_s * (2 * speed.batch_s + helper.round_trip_s + TICK_S)  # to keep its verifier busy

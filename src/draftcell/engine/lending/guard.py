@@ -208,7 +208,7 @@ class Guard:
             helper.claim = ceil(part * max(placement.own.peak, 1))
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
-            helper.lendable[survey.seats] = lendable[row]
+            helper.lendable[survey.seats], helper.outrun = lendable[row], row in plan.outrun
             sessions = int(np.count_nonzero(placement.host == helper.number))
             if (helper.sessions and not sessions) or helper.cold != plan.slow[row]:
                 helper.poll_at = now  # it may be waiting to stop, or about to stand for election

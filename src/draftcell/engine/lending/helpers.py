@@ -49,6 +49,7 @@ class Helper:
         self.rank = np.full(MAX_SEATS, int(Rank.NONE))
         self.lendable = np.zeros(MAX_SEATS, dtype=bool)  # at home, and warm enough to take the slots that it offers
         self.may_host = False  # another verifier could make up for its loss in time
+        self.outrun = False  # see `Plan`
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
