@@ -131,6 +131,17 @@ def test_a_sites_machine_that_cannot_be_told_leaves_only_on_the_operators_word(t
         assert apply(fleet, file, "--deleting", dead).returncode == 0
 
 
+def test_a_sites_silent_home_gets_another_machine_only_on_the_operators_word(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        servers = (*fleet.settings.servers, replace(fleet.new_server("d"), disk_only=True))
+        fleet.write(replace(fleet.settings, servers=servers, cells=(CellSettings(id=0, home="a", site_disk="d"),)))
+        fleet.run("apply")
+        fleet.kill("a")
+        refused = apply(fleet, file := desk(fleet), servers=(fleet.new_server("a"), *servers[1:]))
+        assert (refused.returncode, "add --deleting a" in refused.stderr) == (2, True)
+        assert apply(fleet, file, "--deleting", "a").returncode == 3
+
+
 def test_a_desk_with_another_secret_applies_nothing(tmp_path):
     with real_fleet(tmp_path, secure=True) as fleet:
         write_secret(tmp_path / "other")

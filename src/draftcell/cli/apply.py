@@ -49,7 +49,7 @@ def apply(
         Stop before anything is changed.
     deleting
         The cells to remove, or `retention_s` to shorten that. Either deletes saved sessions, and so must be named.
-        So must a silent home or disk of a site that is removed, once its data folder is empty or gone.
+        So must a silent home or disk of a site that is removed or given another address, once its folder is gone.
     over
         Editions to replace, although the file is not an edit of them.
     """
@@ -133,8 +133,9 @@ def _edit(
 
 
 async def _check_sites(store: Store, new: Fleet, old: list[Fleet], answers: Answers, emptied: Collection[str]) -> None:
-    """A cell stops waiting for a site's machine that leaves the fleet. One that is never told could begin a term."""
-    leaving = {each.name for fleet in old for each in fleet.servers if not new.server(each.name)}
+    """A cell stops waiting for a site's machine that is removed or replaced. One that is never told could serve on."""
+    staying = {(each.name, edits.address(each)) for each in new.servers}
+    leaving = {each.name for fleet in old for each in fleet.servers if (each.name, edits.address(each)) not in staying}
     if not (untold := leaving.difference(answering(answers), emptied)):
         return
     cells = [cell for fleet in old for cell in fleet.cells]
@@ -142,7 +143,7 @@ async def _check_sites(store: Store, new: Fleet, old: list[Fleet], answers: Answ
     sites = [*(cell.site for cell in cells), *(record.site for record in records)]
     if names := " ".join(sorted(name for name in untold if any(name in site for site in sites))):
         why = f"{names} cannot be told to leave its site, and could later serve beside the other servers"
-        raise UserError(f"nothing was applied: {why}. Once its data folder is empty or gone, add --deleting {names}")
+        raise UserError(f"nothing was applied: {why}. Once its data folder is gone from there, add --deleting {names}")
 
 
 async def _try_out(admin: AdminClient, servers: list[ServerSettings], edition: Edition, answers: Answers) -> None:
