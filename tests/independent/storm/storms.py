@@ -378,10 +378,24 @@ async def early(rig, ledger, rng):
     rig.restore("s0", before)
 
 
+async def standin(rig, ledger, rng):
+    """A standby stalls, perhaps with the store. Then the power fails, and only its disk and the reserve's are left."""
+    if not await all_home(rig, ledger) or not (led := await rig.settle()) or len(rig.names) != 4:
+        return
+    await asyncio.sleep(5)  # until the reserve gets its writes in groups
+    late, other = rng.sample(led[0]["standbys"], 2)
+    for name in (late, *["etcd"] * rng.randrange(2)):
+        rig.pause(name)
+    await asyncio.sleep(rng.choice([0.3, 0.35, 0.4, 0.5, 1]))
+    rig.kill(*rig.names)
+    for name in ("s0", other):
+        rig.restore(name, None)
+
+
 async def quiet(rig, ledger, rng):
     await asyncio.sleep(8)
 
 
 DISKS, ERASURES = (running, stopped, most, full), (erasure, compaction, forgotten, stray)
-OTHERS = history, rival, removal, doubt, early, upgrade, processes, quiet
+OTHERS = history, rival, removal, doubt, early, upgrade, processes, standin, quiet
 STORMS = {each.__name__: each for each in (*DISKS, *ERASURES, *OTHERS)}
