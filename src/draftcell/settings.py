@@ -237,6 +237,12 @@ class OwnSettings(Table, frozen=True, kw_only=True):
 Own = TypeVar("Own", bound=OwnSettings)
 
 
+def edition_number(edition: str) -> int:
+    """Each is above those of all the editions that it follows."""
+    number = edition.partition("-")[0]
+    return int(number[:9]) if number.isdecimal() else 0
+
+
 class Fleet(OwnSettings, frozen=True, kw_only=True):
     edition: str = ""  # that these settings are, or that they are an edit of
     servers: Annotated[tuple[ServerSettings, ...], Meta(min_length=2)]

@@ -1,5 +1,7 @@
 """A session is kept for `retention_s` of the time in which its cell is served."""
 
+import pytest
+from msgspec.structs import replace
 from simulated import Probe, running, stored
 
 from draftcell.protocol import phone as wire
@@ -41,4 +43,22 @@ def test_the_seconds_that_recoveries_took_are_not_paid_back_while_nobody_is_serv
     sim.run_for(10)
     assert stored(sim, SHORT) is not None
     sim.run_for(10)
+    assert stored(sim, SHORT) is None
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_servers_that_have_missed_a_longer_retention_keep_to_it_until_a_later_edition(together):
+    sim = with_a_finished_reply()
+    first = replace(sim.fleet, edition="9-a")
+    sim.reload(replace(first, edition="10-b", retention_s=900))
+    sim.run_for(1)
+    sim.fleet, machines = first, list(sim.machines.values())
+    for group in [machines] if together else [[each] for each in machines]:
+        sim.faults.inject_into("kill", group)()
+        sim.run_for(4)
+    sim.run_for(20)
+    assert {each.node.resources.fleet.retention_s for each in machines} == {15}
+    assert stored(sim, SHORT) is not None
+    sim.reload(replace(first, edition="11-c"))
+    sim.run_for(4)
     assert stored(sim, SHORT) is None

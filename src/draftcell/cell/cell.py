@@ -27,7 +27,7 @@ from draftcell.replication.replica import Replica
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
-from draftcell.settings import CellSettings
+from draftcell.settings import CellSettings, edition_number
 from draftcell.uplink.rates import Rates
 
 PACKED_MS = 1000
@@ -152,7 +152,8 @@ class Cell:
         cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
         cells = len(others) + self._second_in_line()
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
-        return Condition(healthy, resources.draining, *load, leads, self.context.site, resources.fleet.retention_s)
+        settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
+        return Condition(healthy, resources.draining, *load, leads, *settings)
 
     def _second_in_line(self) -> bool:
         """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""

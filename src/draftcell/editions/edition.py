@@ -17,7 +17,7 @@ from typing import Any
 import psutil
 from msgspec import Struct
 
-from draftcell.settings import Fleet, OwnSettings, placed, placed_own
+from draftcell.settings import Fleet, OwnSettings, edition_number, placed, placed_own
 from draftcell.tomlfile import converted, read_toml
 
 OWN_KEYS = OwnSettings.__struct_fields__
@@ -35,7 +35,8 @@ class Edition(Struct, frozen=True):
 
 def next_edition(settings: dict[str, Any], earlier: Iterable[Edition]) -> Edition:
     past = tuple(dict.fromkeys(name for each in earlier for name in (*each.past, each.id) if name))
-    return Edition(settings, f"{len(past) + 1}-{secrets.token_hex(4)}", past, by_whom())
+    number = max(map(edition_number, past), default=0) + 1
+    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom())
 
 
 def by_whom() -> str:

@@ -21,6 +21,7 @@ OPERATOR = ""  # which no phone can be named. Its sessions are a cell's notices 
 
 Lines = dict[Line, tuple[Second, Second]]  # each line's clock and mark (`sessions.lines`)
 Progress = tuple[Count, Serial]  # an epoch, and a write of its primary
+Retention = tuple[Count, Count]  # an edition's number and its `retention_s`, or zeros if none was applied
 # The term in which a phone's request was last taken, and its place among that term's. See `Version.as_prefix`.
 Rank = Annotated[tuple[Term, ...], Meta(min_length=2, max_length=3)]
 
@@ -60,6 +61,7 @@ class Record(Struct, frozen=True, gc=False):
     found: Found | None = None  # when its doubt began, in case a missing server has the note of a `Removal`
     open_lines: tuple[Line, ...] = ()  # so that a primary whose disks lack one still closes it
     site: tuple[str, ...] = ()  # the home and its disk, one of which has every write (`replication.site`)
+    retention: Retention = (0, 0)  # the latest that a primary has heard of, for successors that have missed it
 
     @property
     def term(self) -> int:
@@ -197,6 +199,11 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     leads: bool = True  # or else it is only a disk
     site: tuple[str, ...] = ()  # of this cell, by its fleet file
     retention_s: Count = 0  # likewise
+    edition: Count = 0  # that file's number
+
+    @property
+    def retention(self) -> Retention:
+        return self.edition, self.retention_s if self.edition else 0
 
     @property
     def willing(self) -> bool:

@@ -300,6 +300,7 @@ def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], mis
     reason += f", without {', '.join(sorted(without))}" if without else ""
     unmerged = missing or record.unmerged
     claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me, unmerged=unmerged)
+    claimed = replace(claimed, retention=max(each.retention for each in (record, *poll.records)))
     lines = tuple(witness.lines for witness in poll.answers.values())
     waits = tuple(witness.waits for witness in poll.answers.values())
     return Claim(claimed, reason, absent, poll.request, without, poll.former, lines=lines, waits=waits)

@@ -80,6 +80,7 @@ class Primary:
         self._copy = copy = context.copy
         self._began_at = self._ticked_at = now
         self._rank: Rank = record.term, 0  # the last that it gave
+        self._retention = record.retention
         self._wrote_at = self._reviewed_at = -inf
         self._relisted_seq = 0
         self._held: deque[Held] = deque()
@@ -109,10 +110,10 @@ class Primary:
 
     @property
     def retention_s(self) -> int:
-        """The longest of any server that it lists or hears, since an old disk brings its old settings back."""
+        """No less than the latest edition's, or that of any server that it lists or hears. Its own may be old."""
         followers = self.in_sync.followers.values()
         theirs = (each.condition for each in followers if each.catch_up or each.member in self._listed)
-        return max([self._copy.retention_s, *(each.retention_s for each in theirs if each)])
+        return max([self._copy.retention_s, self._retention[1], *(each.retention_s for each in theirs if each)])
 
     @property
     def seq(self) -> int:
@@ -212,6 +213,8 @@ class Primary:
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now
+        conditions = self._context.condition(), *(each.condition for each in self.in_sync.followers.values())
+        self._retention = max(self._retention, *(each.retention for each in conditions if each))
         self._count(now)
         self.in_sync.muster(now, self.membership.binding, [*self.census.to_merge, *self._inheritance.awaited])
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
@@ -413,7 +416,7 @@ class Primary:
         wanted = in_sync.choose(membership.record, membership.bound, self.released, site.admits)
         if wanted and site.needed and not any(member.name in site.needed for member in wanted.standbys):
             wanted = None
-        wanted = wanted and replace(wanted, site=site.to_name(wanted.standbys))
+        wanted = wanted and replace(wanted, site=site.to_name(wanted.standbys), retention=self._retention)
         if self._inheritance.complete and not self.doubt.recorded:
             wanted = wanted or membership.record
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
