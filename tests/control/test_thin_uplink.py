@@ -59,16 +59,21 @@ def test_a_phone_that_feigns_a_dead_channel_takes_few_seats():
 def test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink(tmp_path):
     whole = load_scenario("scarce-uplink")
     scenario = replace(whole, duration_s=62, faults=(replace(whole.faults[0], at_s=15),))
-    assert simulate(scenario, ControlSettings(), tmp_path).held
+    report = simulate(scenario, ControlSettings(), tmp_path)
     rows = [json.loads(line) for line in (tmp_path / "history.jsonl").open() if '"batch"' in line or '"ack"' in line]
     assert [row["server"] for row in rows if row["event"] == "batch"][-1] == 0
     before, after = (
         sum(len(row["tokens"]) for row in rows if row["event"] == "ack" and at <= row["t"] < at + 5) for at in (10, 23)
     )
     assert after > 0.9 * before
+    assert report.held
+    acked_at = {}
+    for row in (row for row in rows if row["event"] == "ack" and row["t"] > 23):
+        assert row["t"] - acked_at.get(row["session"], row["t"]) < 1.3
+        acked_at[row["session"]] = row["t"]
 
 
-def test_a_planned_move_finds_a_thin_uplink_clear_of_drafts():
+def test_a_planned_move_does_not_wait_for_a_thin_uplink():
     riders = {"count": 80, "channel": [0.15, 1], "reply_tokens": 3000}
     sim = running(riders, max_batch=16, uplink={"capacity_mbit_s": 0.3}, for_s=25)
     assert len(flowing(sim)) == 80
@@ -79,12 +84,12 @@ def test_a_planned_move_finds_a_thin_uplink_clear_of_drafts():
     assert longest_gap_s(sim, since_s) < 1.0
 
 
-def test_the_last_phone_to_follow_a_move_has_a_thin_uplinks_spare_for_two_seconds():
+def test_the_last_phone_to_follow_a_failover_has_a_thin_uplinks_spare_for_two_seconds():
     sim = running({"count": 6, "reply_tokens": 3000}, uplink={"capacity_mbit_s": 2})
     old = sim.primary()
     Probe(sim).ask(LONG)
-    old.node.drain()
-    sim.run_until(lambda: sim.primary() is not old, 8, "a handover")
+    sim.faults.inject("kill")
+    sim.run_until(lambda: sim.primary() is not old and sim.serving(), 8, "a failover")
     shares = []
     for _ in range(2):
         sim.run_for(1.3)

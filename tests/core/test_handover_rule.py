@@ -93,11 +93,10 @@ def test_what_counts_as_time_lost(late_s, own_work, lost_s):
     assert stalls.stalling == (lost_s > 0)
 
 
-def test_a_planned_moves_gap_counts_the_successors_running_batch_and_its_prefill():
+def test_a_planned_moves_gap_counts_the_successors_running_batch():
     plain_s = gap_s(0.01, 0.0, batch_s=0.3, running_s=0.3)
     assert plain_s == pytest.approx(0.85)
     assert gap_s(0.01, 0.0, 0.3, running_s=0.7) == pytest.approx(plain_s + 0.4)
-    assert gap_s(0.01, 0.0, 0.3, 0.3, prefill_s=0.5) > plain_s + 0.5
 
 
 @pytest.mark.parametrize(

@@ -7,18 +7,19 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from draftcell.cell.departures import Departures
-from draftcell.cell.handover import reach, rule
-from draftcell.cell.handover.handover import DRAINING, HOMEWARD, UNREACHED
+from draftcell.cell.handover import reach, riders, rule
+from draftcell.cell.handover.handover import UNREACHED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
 from draftcell.control.estimates.cpu import ARRIVAL
+from draftcell.engine.lending.placement import Cached
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role, StoredSession
 from draftcell.protocol.lending import Lent, Offer, Stock
-from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, SPARE_PINGS, STATUS_EVERY_S
+from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, PROMISED_WAIT_S, SPARE_PINGS, STATUS_EVERY_S
 from draftcell.protocol.peer import Condition, Member
 from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Status, encode, encode_status
 from draftcell.replication.context import Context
@@ -49,6 +50,7 @@ class Cell:
         self.connections: dict[str, list[PhoneConnection]] = {}
         self.relay = Relay(context, self.connections)
         self._relayed = RelayedPhones(context, resources.listener, self.connections)
+        self._riders: riders.Riders | None = None  # for the first moments after a planned handover to this server
         self._handing_over = ""  # the primary that last asked this server to take the cell
         self._departures = Departures(context, resources)
         self._syncs = Delays()
@@ -95,6 +97,9 @@ class Cell:
             self._standing, self._consider_at = standing, 0.0  # so that phones are bridged at once
             self.relay.follow(self.replica.record)
             self.announce()
+        if self._riders and service and self.serving:  # after the news of who leads
+            self._riders.resume(now)
+            self._riders = self._riders if service.scheduler.seats.served_s < PROMISED_WAIT_S else None
         if self.connections and now >= self._beat_at:
             self._heartbeat(now)
 
@@ -102,7 +107,7 @@ class Cell:
         """Nothing is waiting for the next tick. Padded drafts always are, since each tick grants them the uplink."""
         if (service := self.service) is None:
             return (election := self.replica.election) is None or election.spare_since is not None
-        pressed = service.helpers.hurried or service.handover.leaving or service.scheduler.deadlines.tight
+        pressed = service.helpers.hurried or service.handover.leaving or service.scheduler.deadlines.outgrown
         return not (pressed or self.settings.bytes_per_draft_token) and service.primary.calm(now)
 
     @property
@@ -211,7 +216,12 @@ class Cell:
         if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
         if isinstance(message, peer.Fetch):
+            if self._riders:
+                self._riders.spoken.add(message.phone)
             self._departures.asked(sender.name, message, service, now)
+        elif isinstance(message, peer.Resumes):
+            if self._riders and service and (request := service.primary.request) and request.epoch == message.epoch:
+                self._riders.resumes = {} if service.primary.doubt.missing else message.phones
         elif isinstance(message, peer.Fetched) and message.onward is not None:
             self._departures.carry(message, *message.onward)
         elif isinstance(message, peer.ToRelay):
@@ -235,7 +245,7 @@ class Cell:
             service.scheduler.placement.stocked(sender.name, message)
         elif service is not None and isinstance(message, peer.Fetched):
             if message.host not in ("", self.context.me.name):
-                service.scheduler.placement.cached_at[message.session] = message.host, now
+                service.scheduler.placement.cached_at[message.session] = Cached(message.host, now)
             service.session_manager.fetched(message, now)
         else:
             if isinstance(message, peer.Handover):
@@ -262,9 +272,9 @@ class Cell:
             if prepare.planned:
                 queue = self._resources.prefill.queue
                 queue.moving_until, queue.moving_phones = now + ABSENT_S, len(prepare.phones)
-            if prepare.tight:
-                pace.brief_until = now + ABSENT_S
-            times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s(prepare.cell)
+            if prepare.brief:
+                pace.be_brief(now)
+            times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s()
             answer = reached, waiting_for, *times_s
             self.context.send(sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, *answer))
 
@@ -301,7 +311,8 @@ class Cell:
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
             service.reach.heard_at = now
-            service.session_manager.heard(connection, message, size, now)
+            if not (self._riders and self._riders.repeats(connection, message, now)):
+                service.session_manager.heard(connection, message, size, now)
             self._resources.loop.wake()
         elif isinstance(message, Alive) and message.lost:
             self.relay.open(connection)
@@ -329,6 +340,10 @@ class Cell:
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         planned = (request := primary.request) is not None and not request.unhealthy and request.reason != UNREACHED
         self._relayed.follow(self._handing_over * planned)
+        if planned and request:
+            scheduler, now = self.service.scheduler, self.context.clock.time()
+            scheduler.placement.handed(request.hosts, self._handing_over, self.context.me.name, now)
+            self._riders = riders.Riders(self.connections, scheduler, self.service.session_manager)
         for phone in self.connections:
             self._locate(phone)
         return self.service.session_manager
@@ -337,11 +352,13 @@ class Cell:
         if self.service is not None:
             cut_off = self.service.relayed()
             self.unreached = self.service.handover.reason == UNREACHED
-            if self.service.handover.reason in (DRAINING, HOMEWARD) and self.service.scheduler.running:
-                self.relay.handed_over(self.context.clock.time())
+            now, successor = self.context.clock.time(), self.service.handover.asked
+            if successor and (owed := riders.resumes(self.service.scheduler, now)):
+                self.relay.handed_over(now)
+                self.context.send(successor, peer.Resumes(self.settings.id, self.service.primary.epoch, owed))
             self.service.close()
             self.meter.deposed()
-            self.service = None
+            self.service = self._riders = None
             self._rates.follow(self.settings, None, 0)
             for link in [link for phone in cut_off for link in self.connections.get(phone, ()) if not link.relayed]:
                 link.close("the phone has given this link up")  # or it would count towards a return of the cell

@@ -100,20 +100,13 @@ class Resources:
         return max(capacity.sessions(self.cost, after_loss=True) - self.sessions() - expected, 0)
 
     def running_s(self, now: float) -> float:
-        """The longest batch that a cell's turns could find running, if it moved here in a moment.
+        """The longest batch that a cell's turns could find running, if it moved here in a moment."""
+        pace, busy = self.prefill.pace, not self.loop.paused(now)
+        return max(self.loop.runner.due_at - now, (pace.batch_s + pace.unhurried_s(now) * self.prefill.needed) * busy)
 
-        Even an idle verifier has one, since it starts with the first phones that resume.
-        """
-        pace = self.prefill.pace
-        return max(self.loop.runner.due_at - now, pace.batch_s + pace.unhurried_s(now) * self.prefill.needed)
-
-    def round_s(self, cell: int) -> float:
-        """For one turn each, of the admitted sessions that this verifier checks, before a cell moves here.
-
-        With no caches, the turns that the cell has lent are among those that it brings.
-        """
-        hosted = self.lender.hosted - self.lender.texts.cells[cell].sessions * (not self.prefill.needed)
-        return (self.checked() - self.starting() + hosted) * self.cost.batch_s() / self.cost.max_batch
+    def round_s(self) -> float:
+        """For one turn each, of the admitted sessions that this verifier checks."""
+        return (self.checked() - self.starting() + self.lender.hosted) * self.cost.batch_s() / self.cost.max_batch
 
     def holders(self, cell: int) -> list[str]:
         return next((self.fleet.candidates(settings) for settings in self.fleet.cells if settings.id == cell), [])
@@ -159,7 +152,7 @@ class Service:
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
         self.session_manager.board.tell_helpers = self._foretell
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
-        self.handover = Handover(context, primary, self.reach, self.guard)
+        self.handover = Handover(context, primary, self.reach, self.guard, self._checkers)
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
         resources.loop.schedulers.append(self.scheduler)
@@ -228,11 +221,8 @@ class Service:
             self.reach.reset(now)
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         self.handover.consider(now, own, self._plight(now, relays))
-        deadlines, handover = self.scheduler.deadlines, self.handover
-        deadlines.leaving, self.scheduler.controller.hushed = handover.leaving, handover.hushed
-        deadlines.outgrown = self.guard.outgrown
-        self.borrower.pressed = handover.leaving and handover.closing and not (own.draining or deadlines.outgrown)
-        deadlines.tight = (handover.tight and self._resources.prefill.needed) or deadlines.outgrown
+        self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving
+        self.scheduler.deadlines.outgrown = self.guard.outgrown
 
     def _plight(self, now: float, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
@@ -259,8 +249,7 @@ class Service:
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
-        thin = self.scheduler.controller.reserves.thin
-        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, thin)
+        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled)
 
     def _foretell(self, request: Request) -> None:
         """Helpers that check its riders prefill the new notice at once, and the other standbys when they are idle."""
@@ -269,6 +258,9 @@ class Service:
             if helper.sessions or helper.name in standbys:
                 rank = Rank.NEW if helper.sessions else Rank.SPARE
                 self._context.send(helper.name, Foresee(self._context.cell, request, rank))
+
+    def _checkers(self) -> dict[bytes, str]:
+        return self.scheduler.placement.checkers(self._context.me.name * self.pooled)
 
     def _seated(self) -> Iterable[Seat]:
         return (seat for seat in self.scheduler.seats.by_phone.values() if seat.interrupted or seat.connection)

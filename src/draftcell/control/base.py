@@ -74,7 +74,6 @@ class Controller:
         self.reserves = Reserves(self.uplink, self.estimates, tls)
         self.uploads = Uploads(self.uplink, self.estimates, self.reserves)
         self.floor = RateFloor(settings, self.uplink.padded)  # only `flow` moves it
-        self.hushed = False  # `flow` orders no drafts, so that the uplink is clear for the resumes after a move
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
         self.active = np.zeros(MAX_SEATS, dtype=bool)  # has a session under way
         self.waiting = np.zeros(MAX_SEATS, dtype=bool)  # active, and in no batch

@@ -45,8 +45,7 @@ class Deadlines:
 
     def __init__(self, controller: Controller, binding: Callable[[], bool]) -> None:
         self.leaving = False  # a planned handover is about to add to every wait, so the pace is the quickest possible
-        self.tight = False  # only due turns are given, with no drafts, so that copies catch up with the texts
-        self.outgrown = False  # so it is on helpers too. Not for a tight move, which may be waiting for replies to end
+        self.outgrown = False  # only due turns are given, with no drafts, so that copies catch up with the texts
         self._controller = controller
         self._binding = binding  # says when even a baseline must keep them
         self._excused_s: dict[int, float] = {}
@@ -72,11 +71,11 @@ class Deadlines:
         """The seats that wait for a turn, and three rows of the time left: until each wants its turn, until it falls
         behind the pace, and until it eats into the reserve."""
         waits_s, (pace_s, longest_s) = self._controller.waits_s(now), self._controller.pace_s()
-        if longest_s > LONGEST_WAIT_S and (self.tight or self._binding()):
+        if longest_s > LONGEST_WAIT_S and (self.outgrown or self.leaving or self._binding()):
             longest_s = LONGEST_WAIT_S
         (seats,) = (waits_s >= 0 if among is None else (waits_s >= 0) & among).nonzero()
         # With only due turns no wait ends early, so the pace keeps some slack of its own.
-        pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s * (TURNS_PART if self.tight else 1))
+        pace_s = 0.0 if self.leaving else min(pace_s + backlog_s, longest_s * (TURNS_PART if self.outgrown else 1))
         allowed_s = np.array([[pace_s], [pace_s], [longest_s]])
         if self._excused_s:
             excused_s = self._excuses_s()[seats]

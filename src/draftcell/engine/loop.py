@@ -41,6 +41,10 @@ class BatchLoop:
         """Some phone may be waiting for this verifier."""
         return self._lender.has_guests or any(len(scheduler.seats) for scheduler in self.schedulers)
 
+    def paused(self, now: float) -> bool:
+        """So that the turns of a cell that moves here find no batch running."""
+        return self._lender.may_pause(now) and not self.has_work()
+
     def occupied(self) -> bool:
         """No batch will be planned before a timer fires, and there will be time then to take in what has come."""
         return (self._lookahead.at > 0 or self.runner.batches > 1) and self.runner.last_s > MOST_LEAD_S
@@ -61,9 +65,8 @@ class BatchLoop:
 
     def wake(self) -> None:
         """There may be work for an idle verifier."""
-        if self._catching_up or not self.runner.idle:
+        if self._catching_up or not self.runner.idle or self.paused(now := self._clock.time()):
             return
-        now = self._clock.time()
         if (until := self._lender.offers.hold_until(now)) <= now:
             self._step()
         elif until != self._held_until:

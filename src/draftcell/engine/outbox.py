@@ -8,7 +8,7 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.ports import Clock, Timer
 from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.peer import Piece
-from draftcell.protocol.phone import Ack, ToPhone, encode
+from draftcell.protocol.phone import Ack, ToPhone, encode, to_phone
 from draftcell.replication.primary import Primary
 
 GATHER_S = 0.004  # what happens between batches shares a write
@@ -56,6 +56,11 @@ class Outbox:
                 release.messages.append(encode(message))
                 return
         connection.send(encode(message))
+
+    def held_from(self) -> dict[PhoneConnection, int]:
+        """The position of the first ack that is held for each link."""
+        held = [pair for each in (*self._held, self._next) for pair in zip(each.links, each.messages, strict=True)]
+        return {link: ack.position for link, data in reversed(held) if isinstance(ack := to_phone.decode(data), Ack)}
 
     def when_saved(self, callback: Callable[[], object]) -> None:
         self._next.afterwards.append(callback)

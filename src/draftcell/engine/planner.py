@@ -99,7 +99,7 @@ class BatchPlanner:
         urgent = bool(prefill.queue.waiting[Rank.URGENT])
         due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s, urgent)[: len(cells)]
         owed = sum(map(len, due))
-        bare = recovering or any(cell.deadlines.tight for cell in cells)
+        bare = recovering or any(cell.deadlines.outgrown for cell in cells)
         guests = self._guests(cells, space.slots - slots, owed, bare, space)
         top_ups += sum(job.prefill for job in _jobs_of(guests))
 

@@ -14,7 +14,7 @@ from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.seating.account import Accounts
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.seat import STAFF_AHEAD_S, Seat
+from draftcell.engine.seating.seat import STAFF_AHEAD_S, STARTING, Seat
 from draftcell.engine.seating.seat import Turn as Turn
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
@@ -85,6 +85,19 @@ class CellScheduler:
             order = self.controller.start(seat.number, now, remaining, waited_s)
         self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
         self._acks.write(seat, order, now, stamp(now))
+
+    def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
+        """Answer again a resume that has a place in a batch or a queue, which it would lose by starting afresh."""
+        seat = self.seats.by_phone.get(connection.phone)
+        if not (seat and (seat.job or seat.state is STARTING) and (session := seat.session)):
+            return False
+        same = (seat.connection, seat.ticket, session.id) == (connection, resume.ticket, resume.session)
+        if same := same and session.begins_with(resume.position, resume.text_hash):
+            seat.sent = resume.position
+        if same and seat.running:
+            self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
+            self._acks.write(seat, NO_DRAFT, now, stamp(now))
+        return same
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
         """Send what is saved of a session that can have no turn, and so takes no seat."""

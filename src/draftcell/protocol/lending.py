@@ -69,6 +69,7 @@ class Warm(Message):
     sessions: Count = 0  # that the cell counts on it to check
     most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
     kept: bool = False  # it must not stop, since running replies may have too few other verifiers of its engine
+    brief: bool = False  # the cell is about to move, and its next turns must find no long batch running
 
 
 class Foresee(Message):

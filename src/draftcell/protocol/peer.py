@@ -12,7 +12,7 @@ from draftcell.protocol.engines import NOBODY, EngineId
 from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.message import Message
-from draftcell.protocol.phone import Count, Finish, Request
+from draftcell.protocol.phone import Count, Finish, Request, Resume
 from draftcell.protocol.ranges import Amount, Dated, Hash, Line, Second, Seconds, Serial, Stamp, Term
 
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
@@ -321,6 +321,7 @@ class Handover(Step):
     lag_s: Seconds = 0.0  # the sender's, if that is the reason. A successor whose own is no better stays out.
     cooldown_s: Seconds = 0.0  # the cell's
     forced: bool = False  # it is neither a drain nor the return home
+    hosts: dict[bytes, str] = {}  # if it is one of those, the server whose verifier checks each session
 
 
 class Prepare(Step):
@@ -328,7 +329,7 @@ class Prepare(Step):
 
     phones: list[str]  # to try to reach; if none, any that have a link
     planned: bool  # so there is time to get ready
-    tight: bool = False  # the move is about to be made, and fits only if the standby keeps its batches short
+    brief: bool = False  # the move is about to be made, so the standby should keep its batches short
     slower: bool = False  # the move does not fit, and the standby's batches are said to be longer than the primary's
 
 
@@ -338,6 +339,13 @@ class Prepared(Step):
     batch_s: Seconds = 0.0  # on its verifier
     running_s: Seconds = 0.0  # the longest batch that the cell's first turns could find running there
     round_s: Seconds = 0.0  # for one turn each, of the sessions that it checks already
+
+
+class Resumes(Message):
+    """The sender has handed the cell over, and speaks for the phones that it owed tokens (`cell.handover.riders`)."""
+
+    epoch: Count  # that has ended
+    phones: dict[str, Resume]
 
 
 class FromRelay(Message):
@@ -404,7 +412,7 @@ class Reminder(Message):
 
 FromPrimary = Lead | Compare | Fill | Write | Handover
 FromStandby = Join | Holdings | Filled | Confirm | Decline
-AboutHandover = Prepare | Prepared
+AboutHandover = Prepare | Prepared | Resumes
 AboutRelays = FromRelay | ToRelay
 PeerMessage = (
     FromPrimary

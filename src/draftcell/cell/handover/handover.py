@@ -4,6 +4,7 @@ An unplanned handover follows `rule.py`, and is asked for at once. A planned one
 to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
 """
 
+from collections.abc import Callable
 from math import inf
 
 from draftcell.cell.handover import rule
@@ -22,9 +23,8 @@ from draftcell.replication.timing import ANSWER_S
 
 CROWD = 1.02  # the growth in linked phones that counts as one
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
-SPARES_WITHIN_S = 8.0  # of its first token, a weak phone has a spare link to each of two standbys
+READY_WITHIN_S = 8.0  # for spare links and copies. A move needs neither, unless the last primary is then lost.
 RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use its relay until their own links wake
-HUSH_S = 1.0  # for every phone to hear that it must stop drafting, and for the last drafts to go up
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
@@ -40,26 +40,30 @@ def _warm(roomy: Successor, fit: list[Successor], plight: Plight) -> Successor:
 class Handover:
     """Owns the cell's cooldown and the progress of a handover, during one epoch."""
 
-    def __init__(self, context: Context, primary: Primary, reach: Reach, guard: Guard) -> None:
+    def __init__(
+        self, context: Context, primary: Primary, reach: Reach, guard: Guard, hosts: Callable[[], dict[bytes, str]]
+    ) -> None:
         self.successors = Successors(context, primary)
         self.held = ""  # why a planned handover is not being made
         self.held_since = 0.0
         self.unsafe = False  # it would break the 2 s
         self.closing = False  # to new sessions, so that it becomes quick enough
         self.leaving = False  # it will be made as soon as the waits in progress are at their shortest
-        self.tight = False  # and only once the successor's batches are short, and its copies have caught up
-        self.hushed = False  # and once a thin uplink is clear of drafts
         self.reason = ""  # for which a standby is being asked to take the cell
+        self.asked = ""  # the last to be asked, if that was for a drain or the return home
         self._context = context
         self._primary = primary
         self._reach = reach
         self._guard = guard
+        self._hosts = hosts
         self._began_at = now = context.clock.time()
         request = primary.request
         self._cooldown_s = min(request.cooldown_s, rule.LONGEST_COOLDOWN_S) if request else 0.0
         self._cool_at = now + self._cooldown_s if request and request.forced else -inf
         self._awaited = ("", False, inf)  # who should act, whether it was asked to take the cell, and since when
         self._cleared_at = inf  # since when nothing else has stood in a planned move's way
+        self._wanted_since = now  # a planned move
+        self._brief = False  # the successor should keep its batches short
         self._draining_since = inf
         self._relayed_since = inf  # most sessions
         self._thinning = False  # at the last look, it had too many sessions for a planned move
@@ -69,6 +73,7 @@ class Handover:
         self.held_since = self.held_since if self.held else now
         closed, self.closing = self.closing, False
         self._cleared_at = self._cleared_at if self.leaving else now
+        self._brief &= self.leaving
         self.held, self.reason, self.unsafe, self.leaving = "", "", False, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         self._relayed_since = min(self._relayed_since, now) if 2 * len(plight.relays) > plight.sessions else inf
@@ -77,8 +82,7 @@ class Handover:
         fit = self.successors.fit(now, own.phones, plight)
         if not (self._unplanned(fit, plight, now) or self._planned(fit, own, plight, now)):
             self._awaited = "", False, inf
-        self.tight &= self.leaving
-        self.hushed = self.leaving and plight.thin
+        self._wanted_since = self._wanted_since if self.held or self.leaving else now
         self.closing |= closed and (own.draining or self.leaving)  # or those who were refused would fill it again
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
@@ -116,17 +120,13 @@ class Handover:
         forced = now > self._draining_since + PATIENCE_S and (plight.stopping or not self.unsafe)
         if forced or not self.held:
             self.leaving, overdue = True, now > self._cleared_at + PROMISED_WAIT_S
-            gap_s = max(successor.gap_s, successor.gap_now_s(plight.load.batch_s, self._guard.move_s))
-            # A helper first runs the loans that the move makes useless, and a long text's turn follows its prefill.
-            if self._guard.hosted or self._guard.move_s > plight.load.batch_s:
-                gap_s += plight.load.batch_s
-            self.tight |= plight.load.longest_wait_s(gap_s) + plight.load.batch_s > PROMISED_WAIT_S
-            clear = not (plight.thin and plight.sessions) or now > self._cleared_at + HUSH_S
-            if (forced and overdue) or (clear and rule.timely(plight, gap_s, overdue)):
+            gap_s, warm = self._gap_s(successor, plight), 2 * self._guard.move_s < plight.load.batch_s
+            self._brief = plight.pooled or warm or successor.round_s > 0  # an idle successor would stop copying
+            if (forced and overdue and plight.stopping) or rule.timely(plight, gap_s, overdue):
                 self._cleared_at = -inf
                 self._ask(successor, reason, 0.0, now)
-            else:
-                self.closing |= overdue
+            elif overdue:
+                self.closing = self.unsafe = True
             return True
         if not plight.pooled and self._guard.move_s > MOVE_S and now > self._draining_since + PROMISED_RESUME_S:
             roomy = [each.condition for each in wanted if not each.condition.lacks(plight.sessions)]
@@ -134,6 +134,14 @@ class Handover:
                 successor.passed_over_at = now  # its own riders leave its copies no time to catch up
         unready = len(wanted) > 1 and successor.unready(plight.sessions, now)
         return bool(unready) and self._await(successor, STRAGGLERS_S, now)
+
+    def _gap_s(self, successor: Successor, plight: Plight) -> float:
+        """A helper is first asked what it holds, and then lent the turns. In a pool, the successor takes only texts
+        that their checks can top up. Otherwise it takes all, and a long text's turn follows its prefill."""
+        batch_s, move_s = plight.load.batch_s, self._guard.move_s
+        prefill_s = min(move_s, batch_s) if plight.pooled else move_s / MARGIN + batch_s * (move_s > batch_s)
+        gap_s = max(successor.gap_s, successor.gaps_s[-1], successor.gap_now_s(batch_s))
+        return gap_s + max(self._guard.hosted * 2 * successor.round_trip_s, prefill_s)
 
     def _settled(self, home: Successor, now: float) -> bool:
         """It is the home server, it has kept up for a while, and phones are not still arriving."""
@@ -161,27 +169,29 @@ class Handover:
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
         # Whatever holds the move, since a slow verifier is then measured again.
         self._poll(successor, planned=True, slower=self._thinning and MARGIN * successor.batch_s > load.batch_s)
-        if (own.draining or self.closing or not self.held) and not no_room and not self._guard.ready_for(name, now):
+        patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
+        cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
+        if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
             self.unsafe = sessions > 0
             self.held = self.held or f"the sessions are still being prefilled for {name}"
-        if not successor.linked:
+        if patient and not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
-            # Phones that keep arriving would otherwise leave the last of them with no link when the drain goes ahead.
-            self.closing |= now > self._draining_since + PATIENCE_S - SPARES_WITHIN_S
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
 
     def _poll(self, successor: Successor, planned: bool, slower: bool = False) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         phones = self._reach.linked() if planned else list(self._reach.sample)
-        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self.tight, slower))
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self._brief, slower))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at
         cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at, doubling=forced and not cooling)
         unhealthy = lag_s > 0 or not context.condition().healthy
         step = self._context.cell, self._primary.epoch, successor.follower.sync
-        context.send(successor.name, peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling))
-        self.reason = reason
+        request = peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling)
+        request.hosts = {} if forced else self._hosts()
+        context.send(successor.name, request)
+        self.reason, self.asked = reason, "" if forced else successor.name
         self._await(successor, ANSWER_S + 2 * successor.round_trip_s, now)
 
     def _await(self, successor: Successor, within_s: float, now: float) -> bool:

@@ -55,7 +55,6 @@ class Plight(NamedTuple):
     relays: Sequence[str] = ()  # a standby for each reply that goes through one
     stopping: bool = False  # a drain has had its last call
     pooled: bool = False  # other verifiers may take its turns
-    thin: bool = False  # its uplink takes about a second to carry the cell's resumes
 
 
 def failing(own: Plight) -> bool:
@@ -102,14 +101,14 @@ def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
     return min(max(2 * carried_s, PROMISED_RESUME_S), LONGEST_COOLDOWN_S) if doubling else carried_s
 
 
-def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float, prefill_s: float = 0.0) -> float:
+def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float) -> float:
     """What a planned move adds to each wait. It earns no extra time, so this and a round must fit in the promise.
 
-    The successor has the turns after five round trips between servers, three saves that may lag, the swap and the
-    resumes. The rest is the budget of any wait, with the successor's batches.
+    The successor has the turns after five round trips between servers, three saves that may lag, and the swap.
+    The rest is the budget of any wait, with the successor's batches and no prefill.
     """
     noticing_s = 5 * round_trip_s + 3 * lag_s + HEARTBEAT_S
-    return wait_s(Speed(batch_s, running_s - batch_s), Loss(noticing_s), prefill_s=prefill_s)
+    return wait_s(Speed(batch_s, running_s - batch_s), Loss(noticing_s))
 
 
 def timely(own: Plight, gap_s: float, overdue: bool) -> bool:

@@ -49,11 +49,13 @@ class Successor:
         """A move that waits to fit must not be made on one lucky estimate."""
         return median(self.gaps_s)
 
-    def gap_now_s(self, own_batch_s: float, prefill_s: float, brief: bool = False) -> float:
+    def gap_now_s(self, own_batch_s: float, brief: bool = False) -> float:
         """One that has not described its verifier is taken to be like this server's. `brief` is for short batches."""
         batch_s, running_s = (self.batch_s, self.running_s) if self.batch_s else (own_batch_s, own_batch_s)
-        running_s = min(running_s, (1 + TOP_UP_PART) * batch_s) if brief else running_s
-        return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s, prefill_s)
+        if brief:  # An idle verifier then runs nothing. If it is slower than this one, it still adds to every round.
+            spared_s = min(own_batch_s, batch_s) * (not self.round_s)
+            running_s = min(max(running_s, batch_s), (1 + TOP_UP_PART) * (batch_s - spared_s))
+        return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s)
 
     def reached(self, now: float) -> bool:
         """The silent phones have answered it for a while, so they are not just coming back to every server together.
@@ -99,7 +101,7 @@ class Successors:
             if said.phones or not plight.sessions:
                 each.linked_at = now
             each.lag_s = max(said.lag_s, self._delays.repeated_s)
-            each.gaps_s.append(each.gap_now_s(plight.load.batch_s, 0.0, brief=True))
+            each.gaps_s.append(each.gap_now_s(plight.load.batch_s, brief=True))
         home = self._context.candidates[0]
         fit = [s for s in self.listed if s.follower.confirming and s.condition.healthy and s.name not in in_sync.late]
         return sorted(fit, key=lambda s: (s.passed_over_at, s.condition.rank(plight.sessions, s.name == home)))

@@ -186,7 +186,7 @@ class Flow(Controller):
         if seat in uploads.pending and self._timed[seat]:
             uploads.settle(seat, now, bidder.unsent(now))
         slow = bidder.plan.slow
-        may_draft = not self.hushed and (uploads.may_order(seat, now) if slow else seat not in uploads.pending)
+        may_draft = uploads.may_order(seat, now) if slow else seat not in uploads.pending
         order = bidder.give_order(now, held, remaining, may_draft)
         if slow:
             uploads.ordered(seat, bidder.wanted - held, now)

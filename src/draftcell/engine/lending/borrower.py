@@ -57,7 +57,6 @@ class Borrower:
     """Owns one cell's turns that are out on loan."""
 
     def __init__(self, context: Context, scheduler: CellScheduler, helpers: Helpers, loop: BatchLoop) -> None:
-        self.pressed = False  # the cell is shut until its waits are short enough to move, so hosted turns go at once
         self._context = context
         self._scheduler = scheduler
         self._helpers = helpers
@@ -119,7 +118,7 @@ class Borrower:
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
         own = placement.prefill.pace.speed
         after_s, _ = hosting(placement.slowest_host, own)
-        waits_s = np.where((placement.unserved | self.pressed) & (waits_s >= 0), inf, waits_s)
+        waits_s = np.where((placement.unserved | self._helpers.leaving) & (waits_s >= 0), inf, waits_s)
         for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
             helper = self._helpers.numbered[number]
             pace_s, _ = hosting(helper.stock.speed, own, helper.round_s)

@@ -132,6 +132,7 @@ class Helpers:
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
+        self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}
@@ -200,7 +201,8 @@ class Helpers:
     def _poll(self, helper: Helper, texts: Mapping[int, CachedText], now: float) -> None:
         orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]
         self._polls += 1
-        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept
+        brief = self.leaving and helper.sessions > 0
+        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief
         self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 

@@ -116,9 +116,15 @@ class Lender:
     def has_guests(self) -> bool:
         return bool(self._due or self._offered)
 
+    def may_pause(self, now: float) -> bool:
+        """A cell is about to move here, and the others want only copies. A verifier that workers share runs on."""
+        return now < self._prefill.pace.brief_until and self._cost.share == 1 and not self.hosted
+
     def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
         self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm.most_sessions)
+        if warm.brief:
+            self._prefill.pace.be_brief(self._clock.time())
         texts = self.texts.warm(warm, self._clock.time())
         return replace(self.summary(warm.cell, sessions, leaving), poll=warm.poll, texts=texts, working=working)
 

@@ -8,6 +8,7 @@ home, and no helper but one of its engine may have it.
 from collections.abc import Callable
 from itertools import islice
 from math import inf
+from typing import NamedTuple
 
 import numpy as np
 
@@ -30,6 +31,14 @@ from draftcell.sessions.session import Session
 
 MOST_OBJECTORS = 2
 HERE = ""  # the engine at home, among a session's objectors
+
+
+class Cached(NamedTuple):
+    """The server whose verifier was checking a session that has just come to this primary."""
+
+    host: str = ""
+    at: float = 0.0
+    stays: bool = False  # even if this verifier has the text and the turns
 
 
 def _needs(helper: Helper, text: CachedText) -> int:
@@ -57,7 +66,7 @@ class Placement:
         self.invited: list[Helper] = []  # where new sessions may start, besides at home
         self.slowest_host = prefill.pace.speed  # of the helpers that check its sessions, or else this server
         self.own = NO_STOCK  # this verifier, whose `sessions` are those of other cells
-        self.cached_at: dict[bytes, tuple[str, float]] = {}  # of riders who are moving in: where, and as of when
+        self.cached_at: dict[bytes, Cached] = {}  # of riders who are moving in, or whom the last primary handed over
         self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
@@ -131,14 +140,15 @@ class Placement:
         if new and self.foreign[seat]:
             able = (each for each in self._helpers.up() if each.engine == self.engines[seat])
             helper = min(able, key=lambda each: (each.stock.leaving, each.turn_s), default=None)
-        kept_away = self.foreign[seat] or (text.entry.key in self.cached_at and self.at_home > self.most_at_home)
+        was = self.cached_at.get(text.entry.key, Cached())
+        kept_away = self.foreign[seat] or was.stays or (was.host and self.at_home > self.most_at_home)
         if helper is not None:
             self.assign(seat, helper)
             helper.stock.room -= _needs(helper, text)
         elif new or (not kept_away and text.missing() <= self._allowance(seat, self.prefill.pace.top_up)):
             self.assign(seat, None)
-        elif (cached := self.cached_at.pop(text.entry.key, None)) is not None:
-            self.assign(seat, self._helpers.named(cached[0]))
+        elif self.cached_at.pop(text.entry.key, None):
+            self.assign(seat, self._helpers.named(was.host))
         else:
             self._unhost(seat)
 
@@ -158,7 +168,7 @@ class Placement:
 
     def find_refuge(self, text: CachedText, checkers: list[Helper]) -> bool:
         """For a session that is about to resume, and has no room at home. A verifier that checks it still has room."""
-        host, _ = self.cached_at.get(text.entry.key, ("", 0.0))
+        host = self.cached_at.get(text.entry.key, Cached()).host
         roomy = [helper for helper in checkers if helper.stock.room >= _needs(helper, text)]
         helper = self._helpers.named(host) if host else max(roomy, key=lambda helper: helper.stock.room, default=None)
         self._refuges = {} if helper is None else {text.entry.key: helper}
@@ -234,6 +244,14 @@ class Placement:
         if (helper := self._helpers.numbered.get(self.host[seat])) is not None:
             return helper.name
         return me if lend or session in self.began else ""
+
+    def checkers(self, me: str) -> dict[bytes, str]:
+        """For the next primary. `me` is empty if this server may not go on checking."""
+        return {session: host for session in self.seats if (host := self.checker(session, me, lend=True))}
+
+    def handed(self, hosts: dict[bytes, str], last_primary: str, me: str, now: float) -> None:
+        """No turn waits for prefill in a planned move. Only the last primary's sessions come here, if they are warm."""
+        self.cached_at = {key: Cached(host, now, host != last_primary) for key, host in hosts.items() if host != me}
 
     def ready_at_home(self) -> Flags | None:
         """None if all are. Of those still in the queue, a few are looked at in turn, in case they now lack little."""

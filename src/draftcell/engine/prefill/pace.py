@@ -18,7 +18,7 @@ class PrefillPace:
 
     def __init__(self, cost: VerifierCost, max_batch_tokens: int, needed: bool = True) -> None:
         self.spare_s = inf  # for prefill, that the deadlines left in the last batch
-        self.brief_until = -inf  # a cell is about to move here, and its turns must find no long batch running
+        self.brief_until = -inf  # a cell is about to move, and its turns must find no long batch running
         self._cost = cost
         self._needed = needed
         self._max_batch_tokens = max_batch_tokens
@@ -63,6 +63,9 @@ class PrefillPace:
     def with_checks(self) -> int:
         """The most that a cell's checks may prefill in one batch."""
         return max(min(self.chunk(min(self.spare_s, self.chunk_s)), self._max_batch_tokens // 4), self.top_up)
+
+    def be_brief(self, now: float) -> None:
+        self.brief_until = now + LONGEST_WAIT_S
 
     def unhurried_s(self, now: float) -> float:
         """The longest chunk of the prefill that no admitted phone is waiting for."""

@@ -65,7 +65,10 @@ class Starts:
         else:
             excused_s = None if self._planned and expected else PROMISED_WAIT_S
         # Shares stay in force through a failover, so a phone that is expected back need hardly wait for its own.
-        return Start(now - waited_s, now + (RESERVE_S / 2 if expected and resumes else ABSENT_S), excused_s, served_at)
+        shaper_s = RESERVE_S / 2 if expected and resumes else ABSENT_S
+        if self._planned and expected and (resumes or waited_s):
+            shaper_s = -inf
+        return Start(now - waited_s, now + shaper_s, excused_s, served_at)
 
     def begin(self, seat: Seat, start: Start, now: float) -> None:
         if not self._start(seat, start, now) and seat.session is not None:

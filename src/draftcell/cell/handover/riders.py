@@ -1,0 +1,51 @@
+"""A primary that hands over resumes its riders' replies for them, so that their tokens do not wait for the uplink.
+
+A whole cell's resumes crowd a thin uplink, and each queues behind whatever its phone was sending. They still come, and
+to a phone the early answer looks like a quick one. One that has changed its ticket takes no notice of it.
+"""
+
+from draftcell.cell.handover.reach import Links
+from draftcell.engine.scheduler import CellScheduler
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.protocol.phone import Ask, FromPhone, Leave, Resume
+from draftcell.sessions.running_hash import hash_at
+
+
+def resumes(scheduler: CellScheduler, now: float) -> dict[str, Resume]:
+    """What each phone that is owed tokens will say to the next primary. The acks that are held will never go out."""
+    held, owed = scheduler.outbox.held_from(), {}
+    for phone, seat in scheduler.seats.by_phone.items():
+        if (session := seat.session) and seat.connection and (seat.running or seat.connection in held):
+            position = held.get(seat.connection, seat.sent)
+            waited_ms = int(1000 * (now - scheduler.meter.served_at[seat.number]))
+            owed[phone] = Resume(seat.ticket, session.id, position, waited_ms, None, hash_at(session.tokens, position))
+    return owed
+
+
+class Riders:
+    """A new primary's side. Owns the resumes that the last one has made, until their phones speak for themselves."""
+
+    def __init__(self, links: Links, scheduler: CellScheduler, sessions: SessionManager) -> None:
+        self.resumes: dict[str, Resume] = {}
+        self.spoken: set[str] = set()
+        self._answered: dict[PhoneConnection, Resume] = {}
+        self._links = links
+        self._scheduler = scheduler
+        self._sessions = sessions
+
+    def resume(self, now: float) -> None:
+        """Each goes on its phone's own link, or else on a bridge once there is one."""
+        for phone in [phone for phone in self.resumes if phone in self._links]:
+            resume, link = self.resumes.pop(phone), min(reversed(self._links[phone]), key=lambda link: link.relayed)
+            if phone not in self.spoken and self._scheduler.primary.table.get(resume.session):
+                self._answered[link] = resume
+                self._sessions.heard(link, resume, 0, now)
+
+    def repeats(self, link: PhoneConnection, message: FromPhone, now: float) -> bool:
+        """True if this is the resume that was made for it, and it has been answered without losing its turn."""
+        if not isinstance(message, Ask | Resume | Leave):
+            return False
+        self.spoken.add(link.phone)
+        made = self._answered.pop(link, None)
+        return made is not None and isinstance(message, Resume) and self._scheduler.repeat(link, message, now)

@@ -1,0 +1,66 @@
+"""A planned move waits for neither the phones nor a prefill: the last primary hands its riders on as they are."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import LONG, Probe, fleet, running, target
+
+from draftcell.cell.handover.riders import Riders
+from draftcell.protocol import phone as wire
+
+SLOW = {"max_batch": 4, "fixed_ms": 300, "prefill_token_ms": 2.5, "cache_tokens": 24_000}
+
+
+def drain(sim):
+    old = sim.primary()
+    old.node.drain()
+    sim.run_until(lambda: sim.primary() is not old and sim.serving(), 12, "a handover")
+
+
+def home_after_a_pause(sim, within_s):
+    home, repair = sim.primary(), sim.faults.inject("pause")
+    sim.run_for(6)
+    repair()
+    sim.run_for(1)
+    sim.run_until(lambda: sim.primary() is home, within_s, "the return home")
+
+
+@pytest.mark.parametrize("round_trip_ms", [0, 100], ids=["near", "with acks held"])
+def test_a_reply_goes_on_with_no_gap_or_repeat_though_its_phone_has_not_resumed(round_trip_ms):
+    sim = running(station_round_trip_ms=round_trip_ms)
+    probe = Probe(sim)
+    probe.ask(LONG)
+    drain(sim)
+    before = len(probe.tokens())
+    sim.run_for(2)
+    assert len(probe.tokens()) > before + 2
+    assert probe.tokens() == target(LONG)[: len(probe.tokens())]
+
+
+@pytest.mark.parametrize("word", [wire.Leave(), wire.Ask(2, replace(LONG, seed=5))], ids=["it left", "it asked anew"])
+def test_a_phone_that_has_spoken_for_itself_is_not_resumed(monkeypatch, word):
+    sim = running()
+    spares = {name: Probe(sim, machine) for name, machine in sim.machines.items()}
+    spares["s0"].ask(LONG)
+    with monkeypatch.context() as late:
+        late.setattr(Riders, "resume", lambda riders, now: None)
+        drain(sim)
+        (probe := spares[sim.primary().name]).send(word)
+        sim.run_for(0.2)
+    sim.run_for(2)
+    assert {ack.ticket for ack in probe.all(wire.Ack)} == ({2} if isinstance(word, wire.Ask) else set())
+
+
+def test_an_idle_home_holds_its_copies_back_so_that_a_tight_move_fits():
+    riders = [{"cell": cell, "count": count, "reply_tokens": 600} for cell, count in enumerate((5, 4, 4))]
+    sim = fleet(SLOW | {"fixed_ms": 350}, *riders, lend=False, station_round_trip_ms=100)
+    sim.run_for(8)
+    home_after_a_pause(sim, 15)
+    sim.conclude()
+
+
+def test_a_cell_goes_home_though_its_pool_makes_no_copies(monkeypatch):
+    sim = fleet(SLOW | {"fixed_ms": 200}, {"count": 3, "prompt_bytes": 500, "reply_tokens": 600}, lend=True)
+    sim.run_for(6)
+    monkeypatch.setattr("draftcell.pool.copies.Copies._order", lambda *_: None)
+    home_after_a_pause(sim, 20)
+    sim.conclude()
