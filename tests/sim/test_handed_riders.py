@@ -50,6 +50,15 @@ def test_a_phone_that_has_spoken_for_itself_is_not_resumed(monkeypatch, word):
     assert {ack.ticket for ack in probe.all(wire.Ack)} == ({2} if isinstance(word, wire.Ask) else set())
 
 
+def test_with_no_caches_a_full_cell_drains_into_its_pool_and_the_helpers_keep_their_sessions():
+    riders = [{"cell": cell, "count": count, "reply_tokens": 3000} for cell, count in enumerate((36, 30, 30, 30))]
+    sim = fleet({"max_batch": 4, "fixed_ms": 120}, *riders, servers=4, lend=True)
+    sim.run_for(6)
+    drain(sim)
+    assert sim.primary().node.resources.checked() < 60
+    sim.conclude()
+
+
 def test_an_idle_home_holds_its_copies_back_so_that_a_tight_move_fits():
     riders = [{"cell": cell, "count": count, "reply_tokens": 600} for cell, count in enumerate((5, 4, 4))]
     sim = fleet(SLOW | {"fixed_ms": 350}, *riders, lend=False, station_round_trip_ms=100)

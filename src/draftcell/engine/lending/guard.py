@@ -167,7 +167,9 @@ class Guard:
         placement.cached_at = {key: at for key, at in placement.cached_at.items() if now < at[1] + PROMISED_WAIT_S}
         self.most_s, self.hosted = failover_s(own.speed), placement.away > 0
         busy = self.hosted or placement.passed_on.any() or any(helper.sessions for helper in helpers.all.values())
-        if not (placement.prefill.needed or busy or (around.lenders and own.sessions > ROUND_S * own.speed.turns_s)):
+        held_up = own.leaving_s is not None and own.leaving_s < LEAVE_WITHIN_S - PROMISED_WAIT_S  # its drain
+        crowded = own.sessions > ROUND_S * own.speed.turns_s / (1 + held_up)
+        if not (placement.prefill.needed or busy or (around.lenders and crowded)):
             helpers.follow([], now)  # with no caches, a verifier that has the turns needs no pool
             self._latest, self.inheritable_at, helpers.changed, placement.homeless = None, inf, False, False
             self.load = 0.0
