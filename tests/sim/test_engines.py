@@ -278,7 +278,7 @@ def test_the_new_model_may_have_a_cache_or_none(before, after):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals-in-a-change-of-model.md")
 def test_a_fleet_that_a_restart_would_not_fill_refuses_nobody_in_a_change_of_model():
-    groups = [{"cell": cell, "count": 12, "reply_tokens": [10, 60]} for cell in range(4)]
+    groups = [{"cell": cell, "count": 14, "reply_tokens": [10, 60]} for cell in range(4)]
     sim = started({"max_batch": 2, "fixed_ms": 100}, groups, servers=4)
     switching.apply(sim, new(sim))
     *first, last_but_one, _ = switching.outdated(sim)

@@ -19,7 +19,6 @@ from draftcell.lab.sim.cluster import as_events
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
 from draftcell.lab.sim.trial import Trial
-from draftcell.lab.sim.world import LateError
 from draftcell.models import notices
 from draftcell.models.chats import chat_blocks
 from draftcell.models.standin.words import Words
@@ -297,7 +296,6 @@ def test_a_mark_that_a_rider_types_stays_text():
         assert app.reply() == target(chat(notice if said.version else said, typed))
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/bugs/notices-keep-a-cell-from-home.md")
 def test_a_cell_returns_to_a_home_whose_notices_keep_changing():
     riders = {"count": 3, "cell": 3, "cells": 4, "prefix": "trips", "reply_tokens": 300}
     texts = {"prefix_bytes": {"trips": 3000}, "notice_bytes": 1200, "notice_every_s": 2}

@@ -48,12 +48,13 @@ def test_turns_go_on_through_a_move_home():
 def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
     verifier = {"max_batch": 8, "fixed_ms": 300, "jitter": 0.1, "prefill_token_ms": 2.5, "cache_tokens": 40_000}
     groups = [{"cell": cell, "count": count, "prompt_bytes": [100, 300]} for cell, count in enumerate((24, 15, 15, 15))]
-    sim = fleet(verifier, *groups, servers=4, lend=True, seed=5)
-    sim.run_for(8)
-    sim.faults.inject("kill")
-    sim.run_for(5)
-    sim.faults.inject("pause", cell=3)
-    sim.conclude()
+    for seed in range(5, 11):  # nearly every draw is late, but some only just
+        sim = fleet(verifier, *groups, servers=4, lend=True, seed=seed)
+        sim.run_for(8)
+        sim.faults.inject("kill")
+        sim.run_for(5)
+        sim.faults.inject("pause", cell=3)
+        sim.conclude()
 
 
 @pytest.mark.parametrize("name", ["drain", "paused-standby"])
