@@ -100,7 +100,7 @@ def test_the_other_workers_cells_keep_their_primary_and_their_2_s_when_one_is_lo
 
 
 @pytest.mark.parametrize(
-    ("strong", "heirs"), [((), ["s1", "s2", "s3"]), ((3,), ["s3", "s3", "s3"])], ids=["alike", "one is strong"]
+    ("strong", "heirs"), [((), ["s1", "s3", "s5"]), ((3,), ["s3", "s3", "s3"])], ids=["alike", "one is strong"]
 )
 def test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them(strong, heirs):
     stations = [
