@@ -13,7 +13,7 @@ from draftcell.models.base import Job
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
-from draftcell.verifier.messages import Demand
+from draftcell.verifier.messages import Demand, Row, Slice
 from draftcell.verifier.owner import Owner
 from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
 
@@ -179,3 +179,32 @@ def test_an_idle_worker_gives_up_text_that_it_only_keeps_warm():
         busy.plan()
         station.run(0.1)
     assert idle.tokens and not idle.cache.held and busy.cache.limit > 990
+
+
+@pytest.mark.parametrize(("late_s", "most_s"), [(0, 0.018), (0.012, 0.03)])
+def test_slices_are_invited_just_early_enough_to_keep_the_verifier_full(late_s, most_s):
+    """Four slices fill three batches. Sent as soon as they could be, each would take the whole round of 30 ms."""
+    world, rng, answers = World(1), random.Random(1), []
+    owner = Owner(HashVerifier(ModelSettings(max_batch=4, fixed_ms=10), world), world, 4)
+    world.run_to(world.now + 1)
+
+    def work(number):
+        rows = [Row(b"%d %d" % (number, row), Request("Hi", row, 9), b"", [], None, 0, 0, True) for row in range(3)]
+        sent = []
+
+        def send():
+            sent.append(world.now)
+            owner.submit(number, Slice([], rows))
+
+        def invited(at):
+            world.after(max(at - world.now, 0.02) + late_s * rng.random(), send)
+
+        owner.join(number, lambda _: answers.append(world.now - sent.pop(0)), invited)
+        send()
+
+    for number in range(4):
+        work(number)
+    world.run_to(world.now + 25)
+    answers.clear()
+    world.run_to(world.now + 3)
+    assert len(answers) >= 0.98 * 400 and sum(answers) / len(answers) < most_s

@@ -93,7 +93,8 @@ class Owner:
     def _invite(self, tenant: Tenant, rows: int) -> None:
         """Its next slice follows all that are here or invited. If it came before its batch, it would only go stale."""
         now, full = self._clock.time(), self._verifier.max_batch
-        invited = {each: due for each, due in self._invited.items() if each is not tenant and due[0] > now - ROUND_S}
+        self._invited.pop(tenant, None)
+        invited = {each: due for each, due in self._invited.items() if each.unanswered or due[0] > now - ROUND_S}
         batches = (self._packer.rows + sum([due[1] for due in invited.values()])) // full
         at = max(self.runner.due_at, now) + batches * self._cost.predict(full, self._drafted) - PACKING_S
         self._invited = invited | {tenant: (at := min(at, now + 2 * ROUND_S), rows)}
