@@ -3,7 +3,7 @@
 import pytest
 
 from draftcell.cell.handover.lag import Stalls
-from draftcell.cell.handover.rule import Load, Plight, gap_s, next_cooldown_s, should_move
+from draftcell.cell.handover.rule import Load, Plight, gap_s, next_cooldown_s, should_move, timely
 from draftcell.protocol.peer import Condition
 
 
@@ -111,3 +111,9 @@ def test_a_planned_moves_gap_counts_the_successors_running_batch():
 )
 def test_a_planned_move_counts_the_successors_own_round(case, own, every, their_round_s, wait_s):
     assert Load(8, 0.3, own, every).longest_wait_s(0.9, their_round_s) == pytest.approx(wait_s), case
+
+
+@pytest.mark.parametrize(("guests", "fits"), [(2, True), (20, False)])
+def test_a_planned_move_counts_the_last_turn_on_a_full_helper(guests, fits):
+    own = Plight(guests, 0.6, load=Load(2, 0.1), hosts=[Load(2, 0.1, guests, 24)])
+    assert timely(own, 1.3, overdue=True) == fits

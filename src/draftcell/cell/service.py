@@ -15,7 +15,7 @@ from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.guard import Guard
-from draftcell.engine.lending.helpers import Helpers, pool
+from draftcell.engine.lending.helpers import Helper, Helpers, pool
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.loop import BatchLoop
@@ -32,7 +32,7 @@ from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
-from draftcell.pool.forecast import STEPS
+from draftcell.pool.forecast import STEPS, slots
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
@@ -50,6 +50,11 @@ if TYPE_CHECKING:
 GOODPUT_WINDOW_S = 5
 ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
+
+
+def _load(helper: Helper) -> Load:
+    speed = helper.stock.speed
+    return Load(slots(speed), speed.batch_s, helper.sessions, round(helper.round_s * speed.turns_s))
 
 
 @dataclass
@@ -249,7 +254,8 @@ class Service:
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
-        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled)
+        hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
+        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts)
 
     def _foretell(self, request: Request) -> None:
         """Helpers that check its riders prefill the new notice at once, and the other standbys when they are idle."""

@@ -55,6 +55,7 @@ class Plight(NamedTuple):
     relays: Sequence[str] = ()  # a standby for each reply that goes through one
     stopping: bool = False  # a drain has had its last call
     pooled: bool = False  # other verifiers may take its turns
+    hosts: Sequence[Load] = ()  # the helpers that do
 
 
 def failing(own: Plight) -> bool:
@@ -118,5 +119,7 @@ def timely(own: Plight, gap_s: float, overdue: bool) -> bool:
     """
     shortest = own.wait_s + gap_s <= own.load.longest_wait_s(gap_s) + own.load.batch_s
     slack_s = min(max(own.load.batch_s - HEARTBEAT_S, 0.0) / 2, LATE_S)
-    breaks = own.wait_s < PROMISED_WAIT_S < own.wait_s + gap_s + slack_s
+    # A helper gets all of its turns back at once. Its round already counts a turn's own batch and save.
+    last_s = max((host.longest_wait_s(gap_s - host.batch_s - HEARTBEAT_S) for host in own.hosts), default=0.0)
+    breaks = own.wait_s < PROMISED_WAIT_S < max(own.wait_s + gap_s + slack_s, last_s)
     return not (own.sessions or own.wait_s) or ((shortest or overdue) and not breaks)
