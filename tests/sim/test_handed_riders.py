@@ -61,7 +61,7 @@ def test_with_no_caches_a_full_cell_drains_into_its_pool_and_the_helpers_keep_th
 
 def test_an_idle_home_holds_its_copies_back_so_that_a_tight_move_fits():
     riders = [{"cell": cell, "count": count, "reply_tokens": 600} for cell, count in enumerate((5, 4, 4))]
-    sim = fleet(SLOW | {"fixed_ms": 350}, *riders, lend=False, station_round_trip_ms=100)
+    sim = fleet(SLOW | {"fixed_ms": 350}, *riders, lend=False, station_round_trip_ms=110)
     sim.run_for(8)
     home_after_a_pause(sim, 15)
     sim.conclude()
