@@ -8,6 +8,7 @@ import secrets
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import tomllib
@@ -204,6 +205,24 @@ class Fleet:
         if self.provider:
             await self.provider.stop()
 
+    async def front(self, source, tls=False):
+        """Lay a wire to each phone port, which may end TLS for it, and return their URLs."""
+        context, urls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH) if tls else None, []
+        if tls:
+            self._authority.issue_cert(self.host).configure_cert(context)
+            credentials.name_authorities(self.folder, self._authority)
+        for ports in self._ports:
+            await self.wires.lay(source, "servers", self.host, via := next(self._free), ports[0], context)
+            urls.append(f"ws{'s' * tls}://{self.host}:{via}")
+        return urls
+
+    async def announce(self, urls):
+        self.change(servers=[each | {"url": url} for each, url in zip(self._settings["servers"], urls, strict=True)])
+        self.cut_power()
+        for server in self.servers:
+            server.start()
+        await self.settle(START_S)
+
     def cut_power(self):
         children = [child for server in self.servers for child in server.children()]
         for server in self.servers:
@@ -369,6 +388,13 @@ class Fleet:
                     return member
             await asyncio.sleep(0.1)
         return self.etcd[0]
+
+    async def etcd_calls(self):
+        lines = []
+        for url in self._etcd_urls:
+            async with self._http.get(f"{url}/metrics", timeout=5) as response:
+                lines += (await response.text()).splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith("grpc_server_started_total"))
 
     async def _json(self, url, method="GET", **options):
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):

@@ -5,10 +5,11 @@ import asyncio
 import sys
 from pathlib import Path
 
-from . import access, histories, reports, sharing
+from . import access, clients, histories, reports, seats, secrecy, sharing, store
 from .case import Case
 
-CASES = {case.__name__: case for module in (access, histories, reports, sharing) for case in module.CASES}
+MODULES = access, clients, histories, reports, seats, secrecy, sharing, store
+CASES = {case.__name__: case for module in MODULES for case in module.CASES}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=Path)

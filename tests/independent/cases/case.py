@@ -39,9 +39,9 @@ class Case:
             await fleet.stop()
 
     @contextlib.asynccontextmanager
-    async def gateway(self, fleet, *options):
+    async def gateway(self, fleet, *options, way="--fleet=fleet.toml"):
         host, port = (address := fleet.address()).split(":")
-        command = [DRAFTCELL, "gateway", "--fleet=fleet.toml", f"--host={host}", f"--port={port}", *options]
+        command = [DRAFTCELL, "gateway", way, f"--host={host}", f"--port={port}", *options]
         (process := Process("gateway", command, fleet.folder)).start()
         try:
             async with aiohttp.ClientSession(f"http://{address}") as http:

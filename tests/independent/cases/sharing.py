@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import secrets
+import signal
 import time
 from pathlib import Path
 
 from ..calls import MARK, call
 from ..record import RESUME
+from ..target import reply
 from .case import holders, post
 
 PREFILLED = "draftcell_prefilled_tokens_total"
@@ -145,6 +147,48 @@ async def forgetting(case):
             case.expect("whether an expired block is cached", await cached(block), False)
 
 
+async def notice_after_a_move(case):
+    """A rider reads one station's notice, and asks with its mark at the next."""
+
+    async def publish():
+        await fleet.command("notice", "0", f"No trains until {text(8)}. " * 30)
+        await asyncio.sleep(1)
+        async with call(fleet) as link:
+            return await link.notice()
+
+    async def ask(version, name=None, **options):
+        async with call(fleet, name, cell=1) as link:
+            return await link.ask(["Lifts?", 1, 200, 0, [], [MARK + version]], **options)
+
+    async def expect_reply(what, version, notice):
+        answer = await ask(version, most=9)
+        case.expect(f"{what} ({answer.end}, {answer.times[:1]})", answer.tokens[:9], reply(1, f"{notice}Lifts?", 1, 9))
+
+    async with case.fleet(5, 2, lend=True, cache_tokens=400_000) as fleet:
+        first, second = await publish(), await publish()
+        await expect_reply("the current notice", *second)
+        await expect_reply("an earlier one", *first)
+        async with call(fleet, "ada") as link:
+            session = (await link.ask([text(), 1, 5])).session
+        for name in "ada", "eve":
+            answer = await ask(session.hex() + first[0][24:], name)
+            case.expect(f"a rider's session as {name}'s notice", answer.end, "unknown_notice")
+        case.expect("a cell that is not there", (await ask(text(24) + "f" * 8)).end, "unknown_notice")
+        version, notice = await publish()
+        begun = await ask(version, "bob", most=5)
+        fleet.servers[1].kill()
+        async with call(fleet, "bob", cell=1) as link:
+            answer = await link.request(RESUME, begun.session, 0)
+        case.expect("its reply after a failover", answer.tokens, reply(1, f"{notice}Lifts?", 1, 200))
+        fleet.servers[1].start()
+        for fault in signal.SIGKILL, signal.SIGSTOP:
+            await asyncio.sleep(8)
+            published = await publish()
+            (primary := fleet.servers[(await fleet.settle(30))[0][0]]).signal(fault)
+            await expect_reply(f"after {fault.name} to the old cell's primary", *published)
+            primary.restart()
+
+
 async def staff(case):
     """Riders fill the cell, and take any seat that comes free."""
     refusals, waits = [], []
@@ -179,4 +223,4 @@ async def staff(case):
         case.expect("the riders that are still there", sum(task.cancel() for task in crowd), len(crowd))
 
 
-CASES = travel, salt, forgetting, staff
+CASES = travel, salt, forgetting, notice_after_a_move, staff
