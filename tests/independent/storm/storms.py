@@ -392,10 +392,25 @@ async def standin(rig, ledger, rng):
         rig.restore(name, None)
 
 
+async def retire(rig, ledger, rng):
+    """Others and the store fail around a `drain --erase`. One more disk is then lost."""
+    leaving, *others = rng.sample(rig.names, len(rig.names))
+    if rng.random() < 0.7:
+        await rig.command("drain", leaving, "--timeout-s=20")
+    erasing = asyncio.create_task(rig.command("drain", leaving, "--erase", "--timeout-s=8"))
+    await asyncio.sleep(rng.uniform(0, 1.5))
+    for name in rng.sample([*others, "etcd"], rng.choice([1, 2, 3])):
+        rng.choice([rig.kill, rig.kill, rig.pause])(name)
+        await asyncio.sleep(rng.choice([0, 0.1, 0.4, 1.5]))
+    ledger.counts[f"drain --erase exits with {(await erasing)[0]}"] += 1
+    rig.kill(*rig.names)
+    rig.restore(rng.choice(others), None)
+
+
 async def quiet(rig, ledger, rng):
     await asyncio.sleep(8)
 
 
 DISKS, ERASURES = (running, stopped, most, full), (erasure, compaction, forgotten, stray)
-OTHERS = history, rival, removal, doubt, early, upgrade, processes, standin, quiet
+OTHERS = history, rival, removal, doubt, early, upgrade, processes, standin, retire, quiet
 STORMS = {each.__name__: each for each in (*DISKS, *ERASURES, *OTHERS)}
