@@ -61,6 +61,19 @@ def test_one_wrong_fleet_file_drops_no_copy_of_a_stopped_cell():
     assert resumable(sim)
 
 
+@pytest.mark.parametrize("told", [["s1", "s2"], ["s2"]])
+def test_servers_that_have_missed_a_longer_retention_drop_no_copy_early(told):
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    sim.reload(without_the_cell(sim.fleet))
+    for name in told:
+        sim.machines[name].node.reload(replace(sim.fleet, retention_s=25))
+    sim.run_for(20)
+    assert holders(sim) == ["s0", "s1", "s2"]
+    sim.run_for(10)
+    assert holders(sim) == []
+
+
 def test_a_dropped_copy_expires_nothing_once_others_have_served_on():
     sim = running(1, 1, servers=5, retention_s=15)
     fleet, dropping = sim.fleet, sim.machines["s2"]

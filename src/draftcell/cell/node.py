@@ -414,6 +414,8 @@ class Node:
         elif isinstance(message, peer.PreVote | peer.Lead):
             if isinstance(message, peer.Lead) or message.poll:  # a server that lacks the cell probes with 0
                 self._removals.still_held(message.cell)
+            else:
+                self._removals.probed(sender.name, message)
             # A record may list this server from before the fleet file changed.
             for settings in resources.fleet.cells:
                 if settings.id == message.cell:

@@ -5,10 +5,11 @@ Its own file may be the only one that lacks the cell, and its copy may be the la
 - If the cell is served without it, the copy goes once the cell's marks have expired all of it, as a spare's does.
 - If most of them have the same cells as it has for `retention_s`, and none still holds this one, the cell was removed.
   The copy then leaves a note of how far it had got, since a server that was away keeps a shorter one.
+  That note can expire the others' copies, so it waits for the longest `retention_s` that any of them has.
 """
 
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.cell.peers import Peers
@@ -26,6 +27,7 @@ class Absence:
     seconds: float = 0.0
     agreed_s: float = 0.0
     asked_at: float = -inf
+    retentions_s: dict[str, int] = field(default_factory=dict)  # of the other servers that have a copy
 
 
 class Removals:
@@ -47,12 +49,12 @@ class Removals:
             if now >= absence.asked_at + ABSENT_S:
                 absence.asked_at = now
                 for name in others:
-                    peers.send(name, PreVote(cell, 0))
+                    peers.send(name, PreVote(cell, 0, retention_s=copies[cell].retention_s))
             absence.seconds += elapsed_s
             agreeing = sum(peers.shares(name, "cells") for name in others)
             if agreeing and 2 * (agreeing + 1) > len(others) + 1:
                 absence.agreed_s += elapsed_s
-            if absence.agreed_s > copies[cell].retention_s:
+            if absence.agreed_s > max([copies[cell].retention_s, *absence.retentions_s.values()]):
                 copies[cell].discard(removed=True)
 
     def counts_on_it(self, cell: int) -> bool:
@@ -64,6 +66,10 @@ class Removals:
         """Another server has the cell in its fleet file, and may be waiting for this copy."""
         if (absence := self._absences.get(cell)) is not None:
             absence.agreed_s = 0.0
+
+    def probed(self, name: str, probe: PreVote) -> None:
+        if (absence := self._absences.get(probe.cell)) is not None:
+            absence.retentions_s[name] = probe.retention_s
 
     def witnessed(self, theirs: Witness) -> None:
         if (absence := self._absences.get(theirs.cell)) is None:
