@@ -20,6 +20,7 @@ A drain that has waited 7 s, and still lacks spare links, refuses new sessions. 
 ## What it cost
 
 In such a drain newcomers are refused for up to 8 s, or until the cell moves. A drain with few arrivals is as before.
+That refusal went once the last primary [resumed for its phones](../handing-riders-on.md), over the bridges below.
 
 ## Phones that still had none
 

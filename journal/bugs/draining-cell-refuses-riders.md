@@ -1,6 +1,6 @@
 # A draining cell refuses new riders for as long as its drain waits
 
-State: open
+State: partly fixed
 
 Found by: [restarting an overloaded fleet](../restarting-in-groups.md#runs)
 
@@ -13,6 +13,17 @@ One simulated cell of 20 riders, whose stations are 300 ms apart, refused them f
 
 A drain waits for a handover that fits in the 2 s, and closes the cell until enough replies have ended (`cell/handover/handover.py`). Nothing bounds that but the replies' lengths and the drain's 15 minutes.
 Sending new riders to the successor meanwhile would need two primaries, and was not tried.
+
+## What was mended
+
+[A move now needs less time](../handing-riders-on.md), so it fits sooner. A drain no longer shuts its cell for spare links, and a full cell with no caches drains into its pool. The 25 overloaded servers were not run again.
+
+## Why the rest is left
+
+From the request to the successor's first ack, a handover takes about five round trips: the request, the claim, the merge and two writes. With a batch and a save, that is 1.8 s among stations 300 ms apart.
+Each reply has also waited for its turn, 0.5 s in the test, so the move fits only when nearly all have ended. A reply that is admitted meanwhile is one more to wait for.
+So either the drain never ends, or it breaks the 2 s, or it refuses. A handover in fewer round trips would move that distance further out, and not remove it.
+[Admitting one rider for every two who leave](../handing-riders-on.md#what-failed-or-was-guessed-wrong) was tried.
 
 ## The test
 

@@ -17,4 +17,4 @@ Each further loss that is allowed for costs goodput all day, so the number is a 
 
 ## The test
 
-`test_replies_resume_when_a_primary_and_most_of_its_pool_are_lost` in `tests/sim/test_limits_of_time.py` is expected to fail.
+`test_replies_resume_when_a_primary_and_most_of_its_pool_are_lost` in `tests/sim/test_limits_of_time.py` is expected to fail. It loses 12 servers of 14, and its last replies resume after 16 s or more.
