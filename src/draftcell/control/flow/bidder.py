@@ -107,12 +107,35 @@ class Bidder:
         return order
 
     def bid(self, now: float, held: int) -> None:
+        market, plan, wanted = self._market, self.plan, self.wanted
         self._drafted |= held > 0
-        order, wanted, paid_until = self.order, self.wanted, self._paid_until
-        if type(order) is TreeOrder and self._draft.worths and (held or wanted):
-            self._bid_for_tree(now, order, min(self.ordered_at + self._market.patience_s, paid_until))
-        else:
-            self._auction.chains[self._seat] = now, held, wanted, self.ordered_at, paid_until, order.send_max
+        profit, due_at = plan.profit, self.ordered_at + market.patience_s
+        if self._paid_until < due_at:
+            due_at = self._paid_until
+        if not held and not wanted:
+            # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
+            self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + TIE_BREAK, due_at)
+            return
+        if type(self.order) is TreeOrder and self._draft.worths:
+            self._bid_for_tree(now, self.order, due_at)
+            return
+        if held > plan.useful:
+            held = plan.useful
+        survives = plan.agreement ** (held + 1)
+        if held >= wanted and profit:
+            self._auction.bid(self._seat, now, self._whole_bid(now, held, survives), 0.0, due_at)
+            return
+        tokens = expected_tokens(plan.agreement, held) - market.token_price * held if held else 1.0
+        if held >= wanted:
+            self._auction.bid(self._seat, now, tokens, 0.0, due_at)
+            return
+        # A turn now throws away the time spent drafting, unless the chain foresees the verifier's own token.
+        kept = profit * survives if held + 1 < wanted else 0.0
+        spent_s = now - self.ordered_at + market.turn_s
+        drafting_s = (held + 1) * plan.token_s
+        tokens -= (profit - kept) * spent_s + kept * (drafting_s if drafting_s < spent_s else spent_s)
+        expected_at = self.ordered_at + plan.arrives_s + LATE_S
+        self._auction.bid(self._seat, now, tokens, kept - profit, due_at if due_at > expected_at else expected_at)
 
     def _bid_for_tree(self, now: float, order: TreeOrder, due_at: float) -> None:
         """A tree is whole once its next step would earn less than the phone earns by starting again."""

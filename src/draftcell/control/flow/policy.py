@@ -38,7 +38,7 @@ class Flow(Controller):
 
     def _set_up(self) -> None:
         self.market = Market(self.cost, self.floor, self.uplink.padded)
-        self._auction = Auction(self.market)
+        self._auction = Auction()
         self.bidders: dict[int, Bidder] = {}
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
@@ -59,7 +59,6 @@ class Flow(Controller):
             bidder.plan = self.bidders[seat].plan
         self.bidders[seat] = bidder
         self._grants.forecast.ordered(seat, 0, now)
-        self._auction.plans[:, seat] = 0, 0, 0.5, 1, 0
         self._news = True
 
     def stop(self, seat: int, now: float) -> None:
@@ -248,7 +247,6 @@ class Flow(Controller):
         for bidder, plan in zip(bidders, plans, strict=True):
             bidder.plan = plan
         self._useful[seats] = [plan.useful for plan in plans]
-        self._auction.plans.T[seats] = [(p.useful, p.profit, p.agreement, p.token_s, p.arrives_s) for p in plans]
 
     def _plan_shares(self, now: float, seats: Ints, options: Options) -> Floats:
         """Returns the share that each phone can expect while it uploads."""
