@@ -123,6 +123,18 @@ def test_the_notice_outlasts_an_edit_that_shortens_the_retention(into_the_second
     assert current(sim) == notice
 
 
+def test_the_notice_outlasts_a_recovery_and_a_successor_with_a_shorter_retention():
+    sim = quiet()
+    notice = publish(sim, CLOSED)
+    sim.faults.inject("power_cut")()
+    sim.run_for(25)
+    for machine in (each for each in sim.machines.values() if each is not sim.primary()):
+        machine.node.reload(replace(sim.fleet, retention_s=15))
+    sim.faults.inject("kill")
+    sim.run_for(3)
+    assert current(sim) == notice
+
+
 def test_a_notice_stays_for_good_and_a_replaced_one_only_while_requests_name_it():
     sim = quiet(retention_s=15)
     first, app = publish(sim, CLOSED), App(sim)

@@ -21,6 +21,7 @@ from draftcell.protocol.lending import Rank
 from draftcell.protocol.peer import OPERATOR, Head, Piece
 from draftcell.protocol.phone import Decoding, Finish, Posted, Request, encode
 from draftcell.sessions.erasures import owner
+from draftcell.sessions.lines import line_of
 from draftcell.sessions.session import Session
 
 PREFILL_WITHIN_S = 3.0  # after which phones hear of it anyway
@@ -107,7 +108,9 @@ class Board:
             self.openings.add(self.current)
 
     def _keep(self, session: Session) -> None:
-        if self._table.age_s(session.touched) > FRESH_PART * self._scheduler.primary.retention_s:
+        """In the present line, since a successor with a shorter retention closes the others before it serves."""
+        elsewhere = line_of(session.touched) != self._table.line
+        if elsewhere or self._table.age_s(session.touched) > FRESH_PART * self._scheduler.primary.retention_s:
             self._scheduler.touch(session)
 
     def _save(self, saved: str, done: Callable[[str], object], objection: str, seconds: float) -> None:
