@@ -1,7 +1,8 @@
-"""Changes of model under faults. The wavering engine keeps its fingerprint, so only its replies show the change."""
+"""Edits under faults. The wavering engine keeps its fingerprint, so only its replies show a change of model."""
 
 import asyncio
 import contextlib
+from math import inf
 
 from .storms import calm
 
@@ -46,4 +47,21 @@ async def switch(rig, ledger, rng):
         ledger.say(f"switch-model: {code} {output[-300:]!r}")
 
 
-CHANGES = (switch,)
+async def retention(rig, ledger, rng):
+    """It changes while a server is dead or paused."""
+    await ledger.publish(rng.choice(rig.cells))
+    await ledger.rest()
+    rng.choice([rig.kill, rig.pause])(rng.choice(rig.names))
+    before_s, rig.settings["retention_s"] = rig.settings["retention_s"], rng.choice([15, 40, 900])
+    code, output = await rig.apply("apply", "--deleting=retention_s")
+    (ledger.say if code in (0, 1, 3) else ledger.fault)(f"apply: {code} {output!r}")
+    for each in ledger.replies:
+        if not ledger.due(each, ahead_s=max(rig.settings["retention_s"] - before_s, 0)):
+            each.served_at = -inf
+    ledger.riding.set()
+    rig.wake()
+    rig.start()
+    await _disturb(rig, ledger, rng)
+
+
+CHANGES = switch, retention
