@@ -61,6 +61,7 @@ def test_a_paused_primary_that_takes_the_cell_back_expires_nothing_that_was_serv
     history.start(*others)
     sim.run_for(3)
     assert history.request(vouch=True) == "served"
+    assert history.text or history.request(vouch=True) == "served"  # a phone with no drafts may wait over 0.3 s
     history.stop(*others)
     wake()
     history.start(*others)
