@@ -75,7 +75,7 @@ class BatchLoop:
 
     def tick(self, now: float) -> None:
         self.wake()
-        if self.runner.idle:
+        if self.runner.idle and not self.paused(now):
             self._lender.offer(now, self.running())
 
     def lent(

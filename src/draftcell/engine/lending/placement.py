@@ -215,8 +215,11 @@ class Placement:
             self.texts[seat].live_until = min(self.texts[seat].live_until, now + LONGEST_WAIT_S)
 
     def claim(self, seat: int) -> None:
+        """A text that is ready stays so, though those that came after it have spent the checks' allowance."""
         if self._unclaimed_until.pop(seat, None) is not None and self.host[seat] == HOME:
-            self.bring_home(seat)
+            self.texts[seat].live_until = inf
+            if not self.ready[seat]:
+                self.bring_home(seat)
 
     def remove(self, seat: int, now: float) -> None:
         if (text := self.texts.get(seat)) is not None:
