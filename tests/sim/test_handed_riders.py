@@ -25,13 +25,15 @@ def home_after_a_pause(sim, within_s):
 
 
 @pytest.mark.parametrize("round_trip_ms", [0, 100], ids=["near", "with acks held"])
-def test_a_reply_goes_on_with_no_gap_or_repeat_though_its_phone_has_not_resumed(round_trip_ms):
+def test_a_reply_goes_on_from_its_start_though_its_phone_has_not_resumed(round_trip_ms):
     sim = running(station_round_trip_ms=round_trip_ms)
     probe = Probe(sim)
     probe.ask(LONG)
     drain(sim)
-    before = len(probe.tokens())
     sim.run_for(2)
+    (again,) = [at for at, message in enumerate(probe.heard) if isinstance(message, wire.Admit)][1:]
+    before = sum(len(ack.tokens) for ack in probe.heard[:again] if isinstance(ack, wire.Ack))
+    del probe.heard[:again]  # as if the last primary's acks had been lost
     assert len(probe.tokens()) > before + 2
     assert probe.tokens() == target(LONG)[: len(probe.tokens())]
 

@@ -190,7 +190,7 @@ class Cell:
             phones=len(service.scheduler.seats) if service else 0,
             sessions=len(self.context.copy.table),
             goodput_tokens_s=service.goodput_tokens_s() if service else 0.0,
-            floor_tokens_s=round(service.scheduler.controller.floor.tokens_s, 2) if service else None,
+            floor_tokens_s=round(float(service.scheduler.controller.floor.tokens_s), 2) if service else None,
             awaited=replica.awaited,
             missing=replica.awaited if service and service.primary.doubt.missing else [],
             waiting_sessions=service.primary.doubt.waiting if service else 0,
@@ -311,7 +311,7 @@ class Cell:
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
             service.reach.heard_at = now
-            if not (self._riders and self._riders.repeats(connection, message, now)):
+            if not (self._riders and self._riders.repeats(connection, message)):
                 service.session_manager.heard(connection, message, size, now)
             self._resources.loop.wake()
         elif isinstance(message, Alive) and message.lost:

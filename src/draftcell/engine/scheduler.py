@@ -86,17 +86,14 @@ class CellScheduler:
         self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
         self._acks.write(seat, order, now, stamp(now))
 
-    def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
-        """Answer again a resume that has a place in a batch or a queue, which it would lose by starting afresh."""
+    def repeat(self, connection: PhoneConnection, resume: Resume) -> bool:
+        """For a link that is being sent its whole reply already. Starting afresh would cost the session its turn."""
         seat = self.seats.by_phone.get(connection.phone)
-        if not (seat and (seat.job or seat.state is STARTING) and (session := seat.session)):
+        if not (seat and (session := seat.session) and session.begins_with(resume.position, resume.text_hash)):
             return False
         same = (seat.connection, seat.ticket, session.id) == (connection, resume.ticket, resume.session)
-        if same := same and session.begins_with(resume.position, resume.text_hash):
-            seat.sent = resume.position
-        if same and seat.running:
+        if same and seat.state is not STARTING:
             self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
-            self._acks.write(seat, NO_DRAFT, now, stamp(now))
         return same
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:

@@ -4,9 +4,12 @@ A whole cell's resumes crowd a thin uplink, and each queues behind whatever its 
 to a phone the early answer looks like a quick one. One that has changed its ticket takes no notice of it.
 """
 
+from msgspec.structs import asdict
+
 from draftcell.cell.handover.reach import Links
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.seat import Handed
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.protocol.phone import Ask, FromPhone, Leave, Resume
 from draftcell.sessions.running_hash import hash_at
@@ -29,7 +32,7 @@ class Riders:
     def __init__(self, links: Links, scheduler: CellScheduler, sessions: SessionManager) -> None:
         self.resumes: dict[str, Resume] = {}
         self.spoken: set[str] = set()
-        self._answered: dict[PhoneConnection, Resume] = {}
+        self._answered: set[PhoneConnection] = set()
         self._links = links
         self._scheduler = scheduler
         self._sessions = sessions
@@ -38,14 +41,16 @@ class Riders:
         """Each goes on its phone's own link, or else on a bridge once there is one."""
         for phone in [phone for phone in self.resumes if phone in self._links]:
             resume, link = self.resumes.pop(phone), min(reversed(self._links[phone]), key=lambda link: link.relayed)
-            if phone not in self.spoken and self._scheduler.primary.table.get(resume.session):
-                self._answered[link] = resume
-                self._sessions.heard(link, resume, 0, now)
+            session = self._scheduler.primary.table.get(resume.session)
+            if phone not in self.spoken and session and session.begins_with(resume.position, resume.text_hash):
+                self._answered.add(link)
+                self._sessions.heard(link, Handed(**asdict(resume)), 0, now)
 
-    def repeats(self, link: PhoneConnection, message: FromPhone, now: float) -> bool:
+    def repeats(self, link: PhoneConnection, message: FromPhone) -> bool:
         """True if this is the resume that was made for it, and it has been answered without losing its turn."""
         if not isinstance(message, Ask | Resume | Leave):
             return False
         self.spoken.add(link.phone)
-        made = self._answered.pop(link, None)
-        return made is not None and isinstance(message, Resume) and self._scheduler.repeat(link, message, now)
+        made = link in self._answered
+        self._answered.discard(link)
+        return made and isinstance(message, Resume) and self._scheduler.repeat(link, message)

@@ -18,6 +18,10 @@ from draftcell.sessions.session import Session
 STAFF_AHEAD_S = 600.0  # their new sessions stand in line as if they had come so much earlier
 
 
+class Handed(Resume):
+    """The last primary made it for its phone, which may have missed that one's acks. So all of the reply is sent."""
+
+
 class State(IntEnum):
     KEPT = auto()  # no connection is attached
     STARTING = auto()  # its session has not been admitted yet
@@ -73,6 +77,8 @@ class Seat:
         self._move(STARTING)
         self.connection, self.session, self.lost_at = connection, session, None
         self.ticket, self.sent, self.from_cell, self.until = resume.ticket, resume.position, resume.from_cell, until
+        if isinstance(resume, Handed):
+            self.sent = 0
 
     def settle(self, finished: bool) -> None:
         """Its session has started, or ended."""
