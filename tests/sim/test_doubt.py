@@ -28,7 +28,9 @@ def reaches_the_mark(sim, probe):
     again = Probe(sim)
     again.resume(LONG, 0)
     sim.run_until(again.tokens, 1, "the saved tokens", step_s=0.001)
-    assert probe.tokens() and again.tokens()[: len(probe.tokens())] == probe.tokens()
+    assert probe.tokens()  # of which a return home sends all again
+    for ack in probe.all(wire.Ack):
+        assert again.tokens()[ack.position :][: len(ack.tokens)] == ack.tokens
 
 
 def skip(sim, name):
