@@ -119,7 +119,7 @@ So the rota costs 1%, and calling workers just in time was not built. The rest o
 
 All of a hub's cells had the same two standbys. In [a metro of 40 stations](metro.md), each of those spent 55% to 77% of a core before any fault, and one then inherited two cells of 755 riders. Its riders waited up to 5.4 s.
 The cells now have the same candidates in different orders (`heirs.py`, afcac70). Each place goes to the neighbour that would then hold the fewest cells for its `max_batch`, so three cells have six standbys, unless one neighbour is a hub too.
-An election favours a cell's first heir. Measured room, which counts CPU, and a warm cache still come before that.
+First heirs are [kept apart](heirs-under-load.md). An election favours a cell's first heir. Measured room, which counts CPU, and a warm cache still come before that.
 
 Choosing standbys by their measured room lost on paper: all of a hub's workers would see the same figures, and choose the same server.
 

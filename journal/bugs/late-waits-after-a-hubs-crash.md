@@ -17,6 +17,7 @@ Two cells of 755 riders went to one server of two cores, though another standby 
 A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md).
 In [a second run](../metro.md#the-second-run) no wait was late. But one heir admitted no new request in its inherited cell for 17 s, until the hub was back, so that cell was dark. Which test of admission refused them was not recorded.
 A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s, and [on one real core](../cpu-in-admission.md#an-heir-that-is-short-of-cpu).
+Heirs are now [kept apart and out of each other's cells](../heirs-under-load.md). With every server nearly out of CPU, the simulator still gave a wait of 2.04 s and a resume of 5.1 s.
 
 ## The tests
 
