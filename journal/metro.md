@@ -125,3 +125,7 @@ It ran at ec12c7a0, on 39 machines with 183 cores. Two ordinary servers that are
 Both questions were answered well, but the hub's neighbours showed a third fault. Their hosts were withholding 30% of their CPU, and their main processes already took two thirds of a core.
 Within three seconds, each inherited 755 riders and began to take the archives of four or five other cells, whose standby or reserve the hub had been.
 They then answered late and were dropped as standbys, which began more copies. One cell moved a second time before its riders had resumed.
+
+## All 270 stations
+
+Forty stations cannot show whether 270 servers found a fleet at once, whether etcd carries them, how 30 neighbours return when most cells have lost every candidate, or what a hub of five cells does to its heirs.
