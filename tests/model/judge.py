@@ -104,7 +104,6 @@ class Judge:
             self.debts = [each for each in self.debts if each.key != key] + [debt]
 
     def waited(self, cell, key, text, savers):
-        self.buried.pop((cell, key), None)
         for each in self.old_erasures:
             if each.forgotten and each.owner == key[0] and text:
                 each.spared |= {born for born, whose in each.unknown_to.items() if whose == key}

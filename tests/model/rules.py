@@ -79,9 +79,16 @@ class Fleet:
             return None
         if self.fresh(folder, row.stamp):
             return row
-        waits = () if self.broken("wait-restamps") else folder.waits.items()
+        late = row.stamp[1] < folder.gone.get(key, {}).get(row.stamp[0], 0) and not self.broken("wait-revives")
+        waits = () if late or self.broken("wait-restamps") else folder.waits.items()
         matching = (stamp for (each, text), stamp in waits if text and key == each and begins(row.text, text))
         return next((row._replace(stamp=stamp) for stamp in matching), None)
+
+    def wait_from(self, folder, key, marks):
+        """The earliest of a session's saved requests counts."""
+        if any(each == key for each, _ in folder.waits):
+            marks = {line: min(mark, marks.get(line, 0)) for line, mark in folder.gone.get(key, {}).items()}
+        folder.gone = folder.gone | {key: marks}
 
     def stands(self, folder, wait, stamp):
         voided = (each == wait and line == stamp[0] and second >= stamp[1] for each, (line, second) in folder.void)
@@ -174,6 +181,7 @@ class Fleet:
             ours.clocks, ours.marks = larger(ours.clocks, theirs.clocks), larger(ours.marks, theirs.marks)
         for wait, stamp in theirs.waits.items():
             if self.fresh(ours, stamp) and not self.broken("wait-unmerged"):
+                self.wait_from(ours, wait[0], theirs.gone.get(wait[0], {}))
                 ours.waits = ours.waits | {wait: self.later(term, ours.waits.get(wait, stamp), stamp)}
         self.sweep(term.server, term.cell)
         if self.broken("close-unconfirmed"):
@@ -208,7 +216,7 @@ class Fleet:
         if theirs.clocks != ours.clocks:
             theirs.earlier = theirs.clocks, theirs.marks, theirs.waits
         theirs.clocks, theirs.marks, theirs.waits = ours.clocks, ours.marks, ours.waits
-        theirs.filters, theirs.told, theirs.void = ours.filters, ours.told, ours.void
+        theirs.filters, theirs.told, theirs.void, theirs.gone = ours.filters, ours.told, ours.void, ours.gone
         for key, row in ours.rows.items():
             if seat.whole or key in keys:
                 put(theirs, key, row)
@@ -337,6 +345,7 @@ class Fleet:
         """A waiting request is saved, so that no copy which matches it expires."""
         folder, row = term.folder, term.folder.rows.get(key)
         if not self.broken("wait-unsaved"):
+            self.wait_from(folder, key, folder.marks)
             folder.waits = folder.waits | {(key, ask.text): self.now(term)}
         if self.broken("wait-restamps"):
             put(folder, key, (row or self.made(term, key, None))._replace(stamp=self.now(term))), term.active.add(key)

@@ -22,6 +22,7 @@ def blank():
     """One cell's folder. Its fields are replaced and never changed in place, so a shallow copy is a backup."""
     folder = Thing(promised=0, clocks={}, marks={}, waits={}, earlier=({},) * 3, rows={}, frames={}, filters={})
     folder.sited = False  # the last record that it was shown names the site
+    folder.gone = {}  # by session that has a saved request: the marks when its rider began to wait
     folder.void = frozenset()  # saved requests, with their stamps, that a cell with no doubt had no copy for
     folder.cleared = folder.told = frozenset()  # only the judge reads `told`: the old erasures that have reached it
     return folder

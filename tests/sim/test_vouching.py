@@ -95,6 +95,20 @@ def old_disks(blank=False):
     assert history.sim.record(0).epoch == epoch
 
 
+def test_a_request_that_begins_to_wait_after_its_reply_has_expired_does_not_bring_it_back():
+    history = Doubted()
+    history.ask(0.5)
+    history.stop("s3")
+    history.sim.run_for(RETENTION_S + 5)
+    assert history.request() == "unknown_session"
+    for _ in range(2):
+        history.power_cut()
+        assert history.request() == "wait"
+    history.start("s3")
+    history.sim.run_for(3)
+    assert history.request() == "unknown_session"
+
+
 def blank_disks():
     old_disks(blank=True)
 
@@ -204,12 +218,24 @@ def her_server_returns_and_leads():
     assert history.request(0) == "served"
 
 
-def an_old_disk_returns_after_a_final_error():
+def test_an_old_disk_brings_nothing_back_for_a_request_that_came_too_late():
     history = Doubted()
     history.ask(0.5)
     old = history.backups()["s1"]
     history.sim.run_for(RETENTION_S + 5)
     history.power_cut()
+    _the_error_is_final(history, old)
+
+
+def an_old_disk_returns_after_a_final_error():
+    history = Doubted().lose(blank=True)
+    old, history.sim.machines["s3"].folder.contents = history.backups()["s3"], {}
+    history.sim.watch.give_up()
+    history.keeps_waiting(RETENTION_S + 5)
+    _the_error_is_final(history, old)
+
+
+def _the_error_is_final(history, old):
     assert history.request() == "wait"
     history.start("s3")
     history.sim.run_for(2)

@@ -166,6 +166,7 @@ class Wait(Struct, array_like=True, frozen=True, gc=False):
     text_hash: Hash | None
     line: Line
     void: bool = False  # it cancels that wait, up to its own second
+    marks: tuple[tuple[Line, Second], ...] = ()  # as the phone began to wait. What they had expired stays so.
 
 
 Waits = dict[Wait, Second]  # each with the second of its line in which it was last asked

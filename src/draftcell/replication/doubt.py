@@ -150,7 +150,8 @@ class Doubt:
         if self.missing:
             self._waiting[request.session] = now
         if request.position and (self.missing or self._matched(request)):
-            wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
+            marks = waits.first_marks(table.waits, request.session, lines.marks_of(table.lines))
+            wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line, marks=marks)
             own = (each.owner == wait.owner and each.line == wait.line for each in table.waits)
             if wait in table.waits or (len(table.waits) < MOST_WAITS and sum(own) < WAITS_A_PHONE):
                 table.meet_waits({wait: lines.second_of(table.clock)})

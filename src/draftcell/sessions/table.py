@@ -147,6 +147,8 @@ class Table:
             session = self.get(wait.session)
             if session is None or not lines.expired(session.touched, marks):
                 continue
+            if lines.expired(session.touched, dict(wait.marks)):
+                continue
             if owner(session.head.phone) == wait.owner and session.begins_with(wait.position, wait.text_hash):
                 self.hold(session.id)
                 session.touched = lines.stamp_of(wait.line, second)
