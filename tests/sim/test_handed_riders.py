@@ -75,3 +75,20 @@ def test_a_cell_goes_home_though_its_pool_makes_no_copies(monkeypatch):
     monkeypatch.setattr("draftcell.pool.copies.Copies._order", lambda *_: None)
     home_after_a_pause(sim, 20)
     sim.conclude()
+
+
+def test_a_late_copy_of_an_older_resume_does_not_restart_a_handed_riders_wait(monkeypatch):
+    sim = running()
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(1)
+    with monkeypatch.context() as uncached:
+        uncached.setattr("draftcell.engine.seating.starts.Starts._start", lambda *_: False)
+        drain(sim)
+        sim.run_for(0.6)
+        for _ in range(2):
+            probe.resume(LONG, 0)
+        sim.run_for(0.1)
+    service, now = sim.primary().node.cells[0].service, sim.primary().node.cells[0].context.clock.time()
+    service.session_manager.starts.advance(now)
+    assert service.scheduler.deadlines.counted_s(now)[service.scheduler.seats.by_phone["probe"].number] > 0.5

@@ -547,7 +547,7 @@ class SessionManager:
             self._send(holder, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
-        start = self.starts.prepare(seat, waited_s, resume.position > 0, now)
+        start = self.starts.prepare(seat, session, waited_s, resume.position > 0, now)
         self._vacate(seat, now)
         seat.staff = connection.grant.staff
         self._scheduler.expect(seat, session, now, new)

@@ -18,6 +18,7 @@ from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S, S
 from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
 from draftcell.replication.timing import ABSENT_S
+from draftcell.sessions.session import Session
 
 STUCK_S = 2 * SEAT_KEPT_S  # in which a new session's text has got no nearer to being cached and copied
 
@@ -47,12 +48,14 @@ class Starts:
         self._look_at, self._moved_at = 0.0, -inf
         self._served_at: dict[str, float] = {}  # by phone, as it last left a seat in mid-reply, which may be freed
 
-    def prepare(self, seat: Seat, waited_s: float, resumes: bool, now: float) -> Start:
+    def prepare(self, seat: Seat, session: Session, waited_s: float, resumes: bool, now: float) -> Start:
         """Before the seat is vacated. A fault or a move earns a session more time for its first turn here.
 
         A closed link need not be a fault, since a phone replaces one that it only doubts. So a phone that is back
         within the 2 s keeps its place.
         """
+        if seat.session is session and (start := self._starts.get(seat)) and start.least_excused_s is None:
+            return start  # a repeat, which may name an older position and so no wait
         expected = seat.lost_at is not None
         served_at = self._served_at.pop(seat.phone, -inf) if seat.session is None else -inf
         if now < served_at + PROMISED_WAIT_S:
