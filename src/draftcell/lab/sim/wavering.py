@@ -46,7 +46,8 @@ class WaveringTrial(Trial):
         asks = {row["session"]: msgspec.convert(row, Ask) for row in reversed(rows) if row["event"] == "ask"}
         shown: dict[str, list[int]] = {session: [] for session in asks}
         for row in (row for row in rows if row["event"] == "ack"):
-            shown[row["session"]] += row["tokens"][len(shown[row["session"]]) - row["position"] :]
+            if (known := len(shown[row["session"]]) - row["position"]) >= 0:  # the checker reports a gap
+                shown[row["session"]] += row["tokens"][known:]
         texts = dict(shown)
         for row in (row for row in rows if row["event"] == "stored"):
             self._completed(asks[row["session"]], row["tokens"])
