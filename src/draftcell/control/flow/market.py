@@ -102,10 +102,10 @@ class Market:
         """The best token that a batch had no room for was worth this much."""
         self._token_cutoff += 0.05 * (worth - self._token_cutoff)
 
-    def turned(self, seconds: float, tokens: float, turns: int) -> None:
+    def turned(self, seconds: float, tokens: float) -> None:
         """A batch took this long from its picking to its verdicts, and yielded this many tokens a sequence."""
         self._matched += max(MATCHED_SMOOTHING, YOUNG / (YOUNG + self.batches)) * (tokens - 1 - self._matched)
-        self.turn_s += 0.1 * min(turns / self._size, 1) * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
+        self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
     def settle(self, guessed: float = 0.0, guesses: float = 0.0) -> None:
         """Learn from the batches since the last call.
@@ -133,7 +133,7 @@ class Market:
         self._size += SMOOTHING * (self._slots / self._batches - self._size)
         self._away += SMOOTHING * (self._bought / self._slots - self._away)
         # A second of the verifier is worth the slots that it could have held, and the phones' time. Guests count too.
-        worth = (self.slot_price + free) * self._size + self._hurry * (1 - self._away) * min(self.turn_s, self.beat_s)
+        worth = (self.slot_price + free) * self._size + self._hurry * (1 - self._away) * self.turn_s
         size = max(min(self._size + cost.guests, cost.max_batch), self._size)
         second_price = worth * (size / self._size) / cost.predict(round(size), 0)
         self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)

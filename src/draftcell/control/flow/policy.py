@@ -97,9 +97,7 @@ class Flow(Controller):
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes:
             picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
-            self.market.turned(
-                now - picked_at, sum([outcome.gained for outcome in outcomes]) / len(outcomes), len(outcomes)
-            )
+            self.market.turned(now - picked_at, sum([outcome.gained for outcome in outcomes]) / len(outcomes))
         return super().verified(now, outcomes)
 
     def _fill(self, now: float, room: Room) -> tuple[Ints, Ints]:
