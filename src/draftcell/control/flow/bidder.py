@@ -82,11 +82,11 @@ class Bidder:
         return max(self.wanted - made, 0) if made >= self.order.send_at else self.wanted
 
     def give_order(self, now: float, held: int, remaining: int, may_draft: bool) -> Order:
-        plan, market = self.plan, self._market
+        plan = self.plan
         order = plan.filler_order if self.filler else plan.order
-        in_debt = self._paid_until < now - DEEP_DEBT_S and (plan.slow or market.lags_floor(plan.tokens, plan.arrives_s))
+        in_debt = plan.slow and self._paid_until < now - DEEP_DEBT_S
         # Where debts cannot be paid without drafts, an untimed phone is timed while it queues, or it never would be.
-        if not may_draft or (in_debt and not (plan.probe and market.floor.starved)):
+        if not may_draft or (in_debt and not (plan.probe and self._market.floor.starved)):
             order = NO_DRAFT
         wanted = plan.length if order.send_at else 0
         if type(order) is TreeOrder:

@@ -76,10 +76,6 @@ class Market:
         """The primary is short of time."""
         return self.message_price > DEAREST_MESSAGE / 2
 
-    def lags_floor(self, tokens: float, arrives_s: float) -> bool:
-        """Turns with such drafts come too seldom for the floor, and bare ones would not."""
-        return tokens * self.floor_token_s < arrives_s + self.turn_s + self.beat_s < arrives_s + self.floor_token_s
-
     def bought(self, now: float, slots: int, price: float) -> None:
         """On a helper. Plans follow the mean price of the verifiers that the cell uses."""
         self._bought += slots
