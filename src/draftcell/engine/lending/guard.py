@@ -227,7 +227,7 @@ class Guard:
         placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
         self._sent.append(0)
         self.load, self.roomy = pool.load, pool.load < 1 / 2 and not around.on_site
-        self.level = pool.load * ROUND_S * pool.turns_s[HOME] if placement.invited else inf
+        self.level = float(pool.load * ROUND_S * pool.turns_s[HOME]) if placement.invited else inf
         if pool.leaving.any():  # its texts count on two verifiers, and its room will soon be back
             self._restarting_until = now + LEAVE_WITHIN_S
         # Newcomers may have had their seats since before this verifier inherited any turns.

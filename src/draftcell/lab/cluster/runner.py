@@ -1,7 +1,6 @@
 """Runs a scenario on real processes, in real time, and judges what happened."""
 
 import asyncio
-import os
 import shutil
 from collections.abc import Awaitable, Callable
 from contextlib import closing
@@ -24,6 +23,7 @@ from draftcell.lab.scenario.spec import Scenario
 from draftcell.models.standin.recording import Ids
 from draftcell.models.standin.words import Words
 from draftcell.net.clock import RealClock
+from draftcell.server.hub.plan import usable_cores
 from draftcell.settings import ControlSettings
 from draftcell.tomlfile import write_toml
 
@@ -31,7 +31,7 @@ LOGS = "process-logs"
 HEAD_START_S = 2.0  # for the phones' processes to load
 TICK_S = 1.0
 ENDS_WITHIN_S = 15.0
-CORES = os.cpu_count() or 1
+CORES = usable_cores()
 
 Operator = Callable[[Cluster, float], Awaitable[None]]  # works on the fleet during a run that starts at that time
 
