@@ -136,7 +136,7 @@ class Market:
         worth = (self.slot_price + free) * self._size + self._hurry * (1 - self._away) * self.turn_s
         size = max(min(self._size + cost.guests, cost.max_batch), self._size)
         second_price = worth * (size / self._size) / cost.predict(round(size), 0)
-        self.check_price = max(second_price * cost.per_token_s * (1 - 0.75 * self.message_price / DEAREST_MESSAGE), LEAST_TOKEN_PRICE)
+        self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.token_price = max(self.check_price, self._token_cutoff)
         self.least_price = min(second_price * cost.per_sequence_s - free, self.slot_price)
         self._price_messages(elapsed_s)
