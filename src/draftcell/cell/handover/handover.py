@@ -141,7 +141,8 @@ class Handover:
         batch_s, move_s = plight.load.batch_s, self._guard.move_s
         prefill_s = min(move_s, batch_s) if plight.pooled else move_s / MARGIN + batch_s * (move_s > batch_s)
         gap_s = max(successor.gap_s, successor.gaps_s[-1], successor.gap_now_s(batch_s))
-        return gap_s + max(self._guard.hosted * 2 * successor.round_trip_s, prefill_s)
+        slower_s = max([0.0, *(host.batch_s - (successor.batch_s or batch_s) for host in plight.hosts)])
+        return gap_s + max(2 * (self._guard.hosted * successor.round_trip_s + slower_s), prefill_s)
 
     def _settled(self, home: Successor, now: float) -> bool:
         """It is the home server, it has kept up for a while, and phones are not still arriving."""
