@@ -479,3 +479,19 @@ def test_a_cut_off_site_uses_an_epoch_again_only_if_both_of_its_folders_have_for
         assert leaders(sim) == [HOME]
         epochs.append(machines[0].status(0).epoch)
     assert (epochs[0] == epochs[1]) == (restored == SITE)
+
+
+def test_the_watch_excuses_no_epoch_that_a_folder_of_the_site_remembers(monkeypatch):
+    sim = sited({"count": 1, "reply_tokens": 3000})
+    home, _ = machines = [sim.machines[name] for name in SITE]
+    cut(sim)
+    backup = home.folder.copy()
+    sim.faults.inject_into("kill", machines)()
+    sim.run_for(6)
+    epoch = home.status(0).epoch
+    monkeypatch.setitem(BUGS, "same-epoch", [(claims._claim, "epoch=epoch", f"epoch={epoch}")])
+    with planted("same-epoch"), pytest.raises(ViolationError, match="both served"):
+        start, home.folder.contents = sim.faults.inject_into("kill", machines), backup
+        start()
+        sim.run_for(6)  # the disk declines that epoch, so the script speaks for the home
+        home.tap(wire.encode(wire.Hello(wire.VERSION, 0, "ada")), wire.encode(wire.Status(epoch, True, [], 0)), True)
