@@ -337,3 +337,14 @@ def test_a_mark_that_no_cell_can_fill_in_is_an_error_and_cannot_name_a_session(c
     app = App(sim)
     app.ask(notices.Notice(f"{events(sim, 'admit')[-1]['session']}{cell:08x}", None))
     assert app.reply() == [] and app.error.code == "unknown_notice" and sim.now_s < 6
+
+
+def test_a_notice_that_a_rider_brought_is_not_served_for_long_after_it_has_expired_in_its_own_cell():
+    sim = fleet(CACHED, {"count": 1, "join_s": 900}, {"cell": 1, "count": 1, "join_s": 900}, retention_s=15)
+    app, marked = App(sim), notices.Notice(f"{publish(sim, CLOSED, cell=1).version}{1:08x}", None)
+    app.ask(marked)
+    assert app.reply()
+    publish(sim, OPEN, cell=1)
+    sim.run_for(40)
+    app.ask(marked, "And now?")
+    assert app.reply() == [] and app.error.code == "unknown_notice"

@@ -5,7 +5,6 @@ replicated, merged and expired as any other. The current one is that of the high
 primary keeps touching it. Phones hear of it once it is saved and prefilled.
 """
 
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -26,6 +25,7 @@ from draftcell.sessions.session import Session
 
 PREFILL_WITHIN_S = 3.0  # after which phones hear of it anyway
 FRESH_PART = 1 / 3  # of the retention
+BROUGHT_S = 30.0  # for which another cell's notice is kept, since it may expire there
 
 
 class Arrival(NamedTuple):
@@ -46,7 +46,7 @@ class Board:
         self.closed = False  # with its epoch
         self.tell_helpers: Callable[[Request], object] = lambda request: None
         self._cell = cell
-        self._brought: deque[Notice] = deque(maxlen=VERSIONS_KEPT)  # of other cells, by riders who moved as they asked
+        self._brought: dict[str, tuple[Notice, float]] = {}  # by riders who moved as they asked, and until when
         self._scheduler = scheduler
         self._table = scheduler.primary.table
         self._ahead = scheduler.placement.prefill.ahead
@@ -74,19 +74,21 @@ class Board:
     def find(self, version: str) -> Notice | None:
         """A request names it, so it is kept for that request's retries too."""
         if (session := self._table.get(bytes.fromhex(version))) is None or session.head.phone != OPERATOR:
-            return next((notice for notice in self._brought if notice.version == version), None)
+            return self._brought[version][0] if version in self._brought else None
         self._keep(session)
         return self.current if version == self.current.version else notices.read(session.head.request.prompt)
 
     def brought(self, saved: str) -> None:
-        if (notice := notices.read(saved)) not in self._brought:
-            self._brought.append(notice)
+        notice = notices.read(saved)
+        self._brought[notice.version] = notice, self._now + BROUGHT_S
 
     def adopted(self, pieces: list[Piece]) -> None:
         self._stale |= any(piece.head is not None and piece.head.phone == OPERATOR for piece in pieces)
 
     def tick(self, now: float) -> None:
         self._now = now
+        if self._brought:
+            self._brought = {version: kept for version, kept in self._brought.items() if now < kept[1]}
         if self._stale or (self._latest and self._table.get(self._latest.id) is not self._latest):
             self._load()
         if self._latest is not None:
