@@ -151,3 +151,43 @@ Its test of a sleeping primary had only one sleeper. With a standby asleep besid
 | 17955a48 | A whole history is judged as before. Parts must give its report, and seven planted faults are found in them, but they cannot set a verifier's batches beside the phones' times. So they miss a deposed primary that goes on checking, and lending where there should be none. |
 | 3bbe952f, f9149264, c81d7016, 4c9224d9, d0a13a5d, affc625f, e6b8c8c7 | New rules, each with its own tests. A first token's time now includes fetching the notice. |
 | fb63257f, 54e8cc4c | Read again, with the verdicts above. |
+
+## From b0f1d039 to the end of 0.5.0's work on speed
+
+Every change to an existing test, judge or stand-in was read, and so were most changes to the product. No packaged scenario changed. Faults were planted only where a table says so.
+
+### Faults that the reading found in the product
+
+| Commit | Fault | Why no test saw it |
+| --- | --- | --- |
+| 40e05542 | A planned move answered on a name's newest link, under the old ticket. An app that had restarted, and had been refused by the closing cell, was shown its last run's reply as the answer to a new question. | It takes a seat that is still running, the same ticket, and a spare link before any admission. |
+| 40e05542 | A seat that only sends a whole reply again has had no turn, so its wait counted from the clock's zero. After 25 days of uptime that did not fit the message, and the successor would have closed the link. | The simulator's clocks start low. |
+| f109eebf | A notice that was fetched from another cell was served until the epoch ended, long after it had expired there. b9a46df0 keeps it for 30 s. | It is only in memory, and the judges read disks. |
+
+### Looser, with cause
+
+| Commit | Change | Why it stands, and what it now misses |
+| --- | --- | --- |
+| f01264ac | The watch counts a tail that a disk holds under a later and shorter request. | The product keeps it, on real files too. With that rule taken out of the product, the watch is silent in three histories where its old rule raised `lost`. A storm's custody raises it in all three, and 23 of 24 scripted cases fail. So only a `chaos` run without custody would miss it, until a phone resumed. |
+| 6657b309 | A site may use an epoch again if neither of its folders knows of it. | It has nothing else to go by. With a planted reuse of one that the disk remembers, the watch still says that both served, and efc9bc0a keeps that as a test. |
+| 6657b309 | A site's disk may be listed before it has caught up. | This covers any record that lists only the site's two, and not only its own term. Such a disk cannot lead, so anyone else needs a recovery. With catching up taken out, the first ack is still caught. |
+| 44581c47 | A storm spares the last note of a removed cell's copy. | Without any note, a short backup looks like the whole. The manual says that such text may outlast its retention. No storm now tries it. |
+| 4c388592 | After a provider's key is withdrawn, the independent check accepts denials of tokens. | The denial is right, but the excuse lasts for the rest of that run, and covers links with the new key too. Waits are still judged. |
+| 3b5767fe, f0d5ed11 | The assistant's test kills the home without seeing that it leads, and the case of salts reads only the primary's prefill. | A home that was late for the whole first half would make that no failover. A standby's sharing is not checked there. |
+| 0d956bf1, b47b73c2 | Two tests allow a reply to be sent again from its start. | That is the new rule. Each token is still compared at its position. |
+| aad194d1 | Hypothesis tries the same examples in every run, and timeouts that only catch hangs are longer. | New examples now need `--hypothesis-profile=random`. No promised time changed. |
+
+### As strict, or stricter
+
+| Commit | How that was seen |
+| --- | --- |
+| 3d989f04 | The old and new stand-in caches agreed on 165,614 random jobs, of which both refused 79,758, and on the tokens held after each. |
+| e083dcdd | The old and new drafters gave the same tokens at the same times for 200 phones. The shaper's shortcut cut 3,000 randomly split streams into the right messages, and charges them by the same call. |
+| 4f1004cc, 7650decf, da24bfea | Each changed test fails with its fix taken out: the reader's allowance for a deleted row, a sleeper's new line, and an idle successor's pause. |
+| a7ba9eb7 | Three expected failures got harder fleets. They now show that each issue is still there, but no longer where it begins. |
+| 62692a97, 653266a6, 16c51d7c | Their three expected failures pass again since cdcd70e2, 94956821 and 44581c47. The scarce uplink's test also gained a limit of 1.3 s. |
+| fe8949ef | The staff's expected failure passes. A new one holds what is left of that issue, a cell whose riders have every share. |
+| 44581c47 | Two tests get past the new refusal in their set-up, and assert what they did. |
+| 8e38efe4, f65f624c | The model's judge lost an excuse. A gap in an ack is still a broken promise, under its right name. |
+| 40e05542, e8d4b65b, 2957aeba, baccfaeb, 20d80304, df48f196 | They follow new or removed rules of the product, or narrow a set-up that destroyed another cell's text. |
+| a65bc83b | The layers now forbid all that the removed contract did. |
