@@ -15,7 +15,7 @@ The last primary knows all of that, and is alive.
 ## The design
 
 1. **It resumes for its phones** (`cell/handover/riders.py`). When it steps down it sends the `Resume` that each would send, from the first ack that it still held. The new primary answers on the phone's own link, or on a bridge.
-   It sends the reply from its start. The phone's own resume then gets only an `Admit`, and keeps its turn. A phone that has spoken first is left alone, and so is a cell in doubt, where only a phone can vouch.
+   It sends the reply from its start, under a ticket made from the phone's and the session's id. The phone's own resume is answered under its own ticket, and keeps any place in a batch. A phone that has spoken first is left alone, and so is a cell in doubt, where only a phone can vouch.
 2. **It names each session's verifier,** in the request to take the cell. A helper keeps its sessions. The last primary's go to the successor if a check can top them up, and otherwise stay too.
    So in a pool the forecast of a move has no queue of prefill in it, and the usual rules move the text later. Without lending the successor still takes everything.
 3. **Every verifier that will give the first turns is asked for short batches,** and not only the successor. An idle successor runs none.
@@ -78,6 +78,8 @@ A drain that has been held up for 2 s now uses the pool if its verifier is over 
 ## What failed or was guessed wrong
 
 - **Going on from the last ack that was sent.** On real processes, two phones that had just closed their old links got acks beyond what they held. The whole reply is now sent again.
+- **Answering under the phone's own ticket gave wrong text.** Every app counts its tickets from 1. One that was opened again during a drain took the old reply as the answer to its new question, on real servers with the packaged client.
+  Holding back the `Admit` and the first token also cured that, but would send a gap to a phone that had missed its first ack. Phones of 0.4.0 ignore the new ticket, and wait for their own resume as they always did.
 - **A paused successor that still offered its slots** took a loan of 0.7 s just as the cell came, and a rider waited 2.08 s. That was one of 60 fresh fleets. It now offers none, and a text that was ready stays so when its phone resumes; that fleet gives 1.46 s.
 - **Answering the phone's own resume afresh** threw its turn away, and excused the wait so far, so the longest waits went last.
 - **Admitting one rider for every two who leave,** once a move had kept a cell shut for 10 s. It was tried together with reopening a draining pool's cell whenever the move fitted. A drain among stations 500 ms apart was then not done after 200 s. Both were dropped.

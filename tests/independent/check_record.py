@@ -1,5 +1,6 @@
 """Check everything that the phones sent and received against the promises and the protocol page."""
 
+from base64 import b64decode
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -22,6 +23,7 @@ from .record import (
     Violation,
     doubt_of,
     is_relayed,
+    own_ticket,
     vouch_of,
 )
 from .shares import Shares
@@ -99,7 +101,7 @@ class RecordCheck:
     def __init__(self, events):
         self.violations, self.counts = [], Counter()
         self.shares = Shares()
-        self._sessions, self._tickets, self._owners = {}, {}, {}
+        self._sessions, self._tickets, self._owners, self._own_tickets = {}, {}, {}, {}
         self._links, self._wants = {}, {}
         self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
         self._waits, self._allowances, self._stopped_at = [], [], {}
@@ -355,7 +357,9 @@ class RecordCheck:
             return
         ticket = fields[0]
         who = f"phone {phone} ticket {ticket} on link {event['link']} to s{link.server}"
-        session = self._tickets.get((phone, ticket))
+        if tag == ADMIT and ticket >= 2**30:
+            self._own_tickets[phone, ticket] = own_ticket(ticket, b64decode(fields[1]))
+        session = self._tickets.get((phone, self._own_tickets.get((phone, ticket), ticket)))
         if tag == ACK and event.get("size", 0) % ACK_BYTES:
             self._broken("padding", f"{who} got an ack of {event['size']} bytes")
         if tag in (ADMIT, ACK) or (tag == ERROR and fields[1] == "unknown_session"):
@@ -412,7 +416,7 @@ class RecordCheck:
         if request and link.epoch < request.newest_epoch:
             self._broken("deposed", f"{who} was admitted in epoch {link.epoch}, after {request.newest_epoch} served")
         want = self._wants.get(session.phone)
-        if want and want.ticket == ticket and want.cell == link.cell:
+        if want and want.ticket == self._own_tickets.get((session.phone, ticket), ticket) and want.cell == link.cell:
             self.shares.admit(session.phone, link.cell, self._t)
             if want.why == "ask" and not want.admitted:
                 self._progress(session.phone, want)
@@ -459,7 +463,7 @@ class RecordCheck:
         self.counts["relayed_tokens"] += fresh * link.relayed
         self.counts["end_tokens"] += bool(fresh and finish == 1)
         want = self._wants.get(session.phone)
-        if want and want.ticket == ticket:
+        if want and want.ticket == self._own_tickets.get((session.phone, ticket), ticket):
             if finish or (want.why == "read_back" and (is_answer or tokens)):
                 self._stop_wanting(session.phone, link.epoch)
             elif fresh:

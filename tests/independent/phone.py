@@ -24,6 +24,7 @@ from .record import (
     STATUS,
     doubt_of,
     is_relayed,
+    own_ticket,
 )
 from .target import follow, text_hash
 from .texts import Text
@@ -89,7 +90,7 @@ class Phone:
         self.answered, self.over = asyncio.Event(), asyncio.Event()
         self.draft_timer = None
         self.vouches = number % 5 != 0  # the others are phones of 0.4.0
-        self.tickets, self.vouching_in = {}, ()
+        self.tickets, self._own_tickets, self.vouching_in = {}, {}, ()
 
     def note(self, event, **keys):
         self.crowd.record(event, phone=self.number, **keys)
@@ -325,6 +326,9 @@ class Phone:
         if tag == PREFIXES:
             self.version, self.prefixes = fields[:2]
             return
+        if tag == ADMIT:
+            self._own_tickets[fields[0]] = own_ticket(*fields[:2])
+        fields[0] = self._own_tickets.get(fields[0], fields[0])
         if tag == ACK and fields[2]:
             self.tickets[fields[0]].acked = max(self.tickets[fields[0]].acked, fields[1] + len(fields[2]))
         if not self.session or fields[0] != self.ticket:

@@ -48,3 +48,8 @@ def read(path):
 
 def write(path, events):
     path.write_bytes(msgspec.json.Encoder().encode_lines(events))
+
+
+def own_ticket(ticket, session):
+    """The phone's, of which a handover has made that one for an `Admit` of that session."""
+    return ticket ^ (2**30 + int.from_bytes(session[:4]) // 4) if ticket >= 2**30 else ticket

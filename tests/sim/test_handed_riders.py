@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, fleet, running, target
+from simulated import LONG, Probe, fleet, flowing, running, target
 
 from draftcell.cell.handover.riders import Riders
 from draftcell.protocol import phone as wire
@@ -36,6 +36,28 @@ def test_a_reply_goes_on_from_its_start_though_its_phone_has_not_resumed(round_t
     del probe.heard[:again]  # as if the last primary's acks had been lost
     assert len(probe.tokens()) > before + 2
     assert probe.tokens() == target(LONG)[: len(probe.tokens())]
+
+
+def test_a_phone_takes_the_answers_that_were_asked_for_it(monkeypatch):
+    sim = running({"count": 2, "reply_tokens": 3000})
+    monkeypatch.setattr(Riders, "repeats", lambda riders, link, message, now: isinstance(message, wire.Resume))
+    drain(sim)
+    sim.run_for(0.5)
+    assert len(flowing(sim, 1)) == 2
+
+
+@pytest.mark.parametrize("asked", [replace(LONG, seed=5), LONG], ids=["another request", "the same"])
+def test_an_app_that_restarts_as_its_cell_moves_is_sent_only_its_own_reply_under_its_ticket(asked):
+    sim = running()
+    links = {name: Probe(sim, machine) for name, machine in sim.machines.items()}
+    links["s0"].ask(LONG)
+    drain(sim)
+    sim.run_for(0.3)
+    app = links[sim.primary().name]
+    app.resume(LONG, 0) if asked == LONG else app.ask(asked)
+    sim.run_for(1)
+    tokens = [token for ack in app.all(wire.Ack) if ack.ticket == 1 for token in ack.tokens]
+    assert tokens and tokens == target(asked)[: len(tokens)]
 
 
 @pytest.mark.parametrize("word", [wire.Leave(), wire.Ask(2, replace(LONG, seed=5))], ids=["it left", "it asked anew"])

@@ -95,8 +95,15 @@ export class Session extends EventTarget {
     this.#drafting.wake();
   }
 
+  /** After a handover, the cell goes on under this one unasked. */
+  get #handedTicket() {
+    if (!this.#admitted) return null;
+    const id = this.#admitted.session;
+    return this.#ticket ^ (2 ** 30 + (new DataView(id.buffer, id.byteOffset).getUint32(0) >>> 2));
+  }
+
   receive(message, fromPrimary) {
-    if (message.ticket !== this.#ticket) return;
+    if (message.ticket !== this.#ticket && message.ticket !== this.#handedTicket) return;
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
     else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
     else if (!fromPrimary) return;

@@ -311,7 +311,7 @@ class Cell:
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
             service.reach.heard_at = now
-            if not (self._riders and self._riders.repeats(connection, message)):
+            if not (self._riders and self._riders.repeats(connection, message, now)):
                 service.session_manager.heard(connection, message, size, now)
             self._resources.loop.wake()
         elif isinstance(message, Alive) and message.lost:

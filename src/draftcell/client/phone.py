@@ -30,6 +30,7 @@ from draftcell.protocol.phone import (
     Refuse,
     Request,
     encode,
+    handed_ticket,
 )
 
 TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
@@ -226,7 +227,11 @@ class Phone:
 
     def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
         session = self._latest
-        if session is not None and message.ticket == session.ticket and not session.over:
+        if session is None or session.over:
+            return
+        if (ticket := message.ticket) == session.ticket or (
+            session.id and ticket == handed_ticket(session.ticket, session.id)
+        ):
             session.answered(message, by_primary)
             if session.over and isinstance(message, Ack):
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))

@@ -86,14 +86,17 @@ class CellScheduler:
         self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
         self._acks.write(seat, order, now, stamp(now))
 
-    def repeat(self, connection: PhoneConnection, resume: Resume) -> bool:
-        """For a link that is being sent its whole reply already. Starting afresh would cost the session its turn."""
+    def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
+        """Answer a handed rider's own resume, if starting afresh would cost its place in a batch or a queue."""
         seat = self.seats.by_phone.get(connection.phone)
-        if not (seat and (session := seat.session) and session.begins_with(resume.position, resume.text_hash)):
+        if not (seat and (seat.job or seat.state is STARTING) and (session := seat.session)):
             return False
-        same = (seat.connection, seat.ticket, session.id) == (connection, resume.ticket, resume.session)
-        if same and seat.state is not STARTING:
+        same = (seat.connection, session.id, None) == (connection, resume.session, resume.from_cell)
+        if same := same and session.begins_with(resume.position, resume.text_hash):
+            seat.ticket, seat.sent = resume.ticket, resume.position
+        if same and seat.running:
             self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
+            self._acks.write(seat, NO_DRAFT, now, stamp(now))
         return same
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:

@@ -397,5 +397,10 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
     return hashlib.sha256(encode(fields + request.prefix + switched + decoding + circle)).digest()[:SESSION_ID_BYTES]
 
 
+def handed_ticket(ticket: int, session: bytes) -> int:
+    """For answers that a phone has not asked for. An app that restarts uses its old tickets for other requests."""
+    return ticket if ticket >> 30 else ticket ^ (int.from_bytes(session[:4]) >> 2 | 1 << 30)
+
+
 def stamp(now: float) -> int:
     return int(now * 1000) % STAMP_MS

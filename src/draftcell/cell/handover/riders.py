@@ -1,7 +1,7 @@
 """A primary that hands over resumes its riders' replies for them, so that their tokens do not wait for the uplink.
 
 A whole cell's resumes crowd a thin uplink, and each queues behind whatever its phone was sending. They still come, and
-to a phone the early answer looks like a quick one. One that has changed its ticket takes no notice of it.
+to a phone the early answer looks like a quick one. One with another ticket or session takes no notice of it.
 """
 
 from msgspec.structs import asdict
@@ -11,7 +11,8 @@ from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import Handed
 from draftcell.engine.seating.session_manager import SessionManager
-from draftcell.protocol.phone import Ask, FromPhone, Leave, Resume
+from draftcell.protocol.limits import PROMISED_RESUME_S
+from draftcell.protocol.phone import Ask, FromPhone, Leave, Resume, handed_ticket
 from draftcell.sessions.running_hash import hash_at
 
 
@@ -21,8 +22,9 @@ def resumes(scheduler: CellScheduler, now: float) -> dict[str, Resume]:
     for phone, seat in scheduler.seats.by_phone.items():
         if (session := seat.session) and seat.connection and (seat.running or seat.connection in held):
             position = held.get(seat.connection, seat.sent)
-            waited_ms = int(1000 * (now - scheduler.meter.served_at[seat.number]))
-            owed[phone] = Resume(seat.ticket, session.id, position, waited_ms, None, hash_at(session.tokens, position))
+            waited_ms = int(1000 * min(now - scheduler.meter.served_at[seat.number], PROMISED_RESUME_S))
+            ticket = handed_ticket(seat.ticket, session.id)
+            owed[phone] = Resume(ticket, session.id, position, waited_ms, None, hash_at(session.tokens, position))
     return owed
 
 
@@ -46,11 +48,11 @@ class Riders:
                 self._answered.add(link)
                 self._sessions.heard(link, Handed(**asdict(resume)), 0, now)
 
-    def repeats(self, link: PhoneConnection, message: FromPhone) -> bool:
+    def repeats(self, link: PhoneConnection, message: FromPhone, now: float) -> bool:
         """True if this is the resume that was made for it, and it has been answered without losing its turn."""
         if not isinstance(message, Ask | Resume | Leave):
             return False
         self.spoken.add(link.phone)
         made = link in self._answered
         self._answered.discard(link)
-        return made and isinstance(message, Resume) and self._scheduler.repeat(link, message)
+        return made and isinstance(message, Resume) and self._scheduler.repeat(link, message, now)

@@ -44,6 +44,7 @@ from draftcell.protocol.phone import (
     Status,
     ToPhone,
     from_phone,
+    handed_ticket,
     session_id,
     to_phone,
 )
@@ -98,7 +99,8 @@ class Watch:
     def retire_tickets(self, phone: str, session: bytes, but: int) -> None:
         """The phone has vouched, and takes no ack with an earlier ticket."""
         tickets = (key for key, each in self._sessions.items() if each == session and key[1] < but)
-        self._retired.update(key for key in tickets if key[0] == phone)
+        for ticket in [ticket for name, ticket in tickets if name == phone]:
+            self._retired |= {(phone, ticket), (phone, handed_ticket(ticket, session))}
 
     def counts_on(self, cell: int, name: str) -> bool:
         """By the newest record that was written, whatever the store holds now, or by the last, if that is older."""
