@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, fleet, flowing, running, target
 
-from draftcell.cell.handover.riders import Riders
+from draftcell.cell.handover.riders import Riders, resumes
 from draftcell.protocol import phone as wire
 
 SLOW = {"max_batch": 4, "fixed_ms": 300, "prefill_token_ms": 2.5, "cache_tokens": 24_000}
@@ -114,3 +114,14 @@ def test_a_late_copy_of_an_older_resume_does_not_restart_a_handed_riders_wait(mo
     service, now = sim.primary().node.cells[0].service, sim.primary().node.cells[0].context.clock.time()
     service.session_manager.starts.advance(now)
     assert service.scheduler.deadlines.counted_s(now)[service.scheduler.seats.by_phone["probe"].number] > 0.5
+
+
+def test_a_riders_wait_is_handed_on_whole_though_it_has_just_repeated_its_resume():
+    sim = running(fixed_ms=500)
+    probe, cell = Probe(sim), sim.primary().node.cells[0]
+    probe.ask(LONG)
+    sim.run_until(probe.tokens, 2, "a token", step_s=0.01)
+    sim.run_for(0.3)
+    probe.resume(LONG, len(probe.tokens()))
+    sim.run_for(0.1)
+    assert resumes(cell.service.scheduler, cell.context.clock.time())["probe"].waited_ms > 350

@@ -22,7 +22,9 @@ def resumes(scheduler: CellScheduler, now: float) -> dict[str, Resume]:
     for phone, seat in scheduler.seats.by_phone.items():
         if (session := seat.session) and seat.connection and (seat.running or seat.connection in held):
             position = held.get(seat.connection, seat.sent)
-            waited_ms = int(1000 * min(now - scheduler.meter.served_at[seat.number], PROMISED_RESUME_S))
+            # The meter counts afresh from each resume, and the controller from a turn whose ack may be held.
+            since = min(scheduler.meter.served_at[seat.number], float(scheduler.controller.served_at[seat.number]))
+            waited_ms = int(1000 * min(now - since, PROMISED_RESUME_S))
             ticket = handed_ticket(seat.ticket, session.id)
             owed[phone] = Resume(ticket, session.id, position, waited_ms, None, hash_at(session.tokens, position))
     return owed
