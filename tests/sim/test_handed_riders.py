@@ -1,10 +1,13 @@
 """A planned move waits for neither the phones nor a prefill: the last primary hands its riders on as they are."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
+from sim.test_notices import App
 from simulated import LONG, Probe, fleet, flowing, running, target
 
 from draftcell.cell.handover.riders import Riders, resumes
+from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.protocol import phone as wire
 
 SLOW = {"max_batch": 4, "fixed_ms": 300, "prefill_token_ms": 2.5, "cache_tokens": 24_000}
@@ -125,3 +128,44 @@ def test_a_riders_wait_is_handed_on_whole_though_it_has_just_repeated_its_resume
     probe.resume(LONG, len(probe.tokens()))
     sim.run_for(0.1)
     assert resumes(cell.service.scheduler, cell.context.clock.time())["probe"].waited_ms > 350
+
+
+OTHER = replace(LONG, prompt="Where is the lift?", max_tokens=20)
+
+
+def asking(sim, request):
+    app = App(sim)
+    app.session = app.phone.ask(request, app)
+    return app
+
+
+def test_a_restarted_app_that_a_moving_cell_has_refused_is_not_handed_its_last_runs_reply(monkeypatch):
+    sim, tick = running(2, for_s=2), SessionManager.tick
+    first, old = asking(sim, LONG), sim.primary()
+    sim.run_for(4)
+    first.phone.vanish()
+    with monkeypatch.context() as shut:
+        shut.setattr(SessionManager, "tick", lambda *arguments: tick(*arguments[:4], True))
+        sim.run_for(0.2)
+        second = asking(sim, OTHER)
+        sim.run_for(3)
+        old.node.drain()
+        sim.run_until(lambda: sim.primary() is not old and sim.serving(), 3, "a handover")
+    sim.run_for(8)
+    assert second.session.tokens == target(OTHER)
+
+
+def test_a_whole_reply_that_is_being_sent_again_can_be_handed_on_after_a_month_of_uptime():
+    sim, request = running(2, for_s=2), replace(LONG, max_tokens=3)
+    probe = Probe(sim)
+    probe.ask(request)
+    probe.finish()
+    probe.send(wire.Leave())
+    sim.run_for(1)
+    sim.faults.inject("kill")
+    sim.run_for(15)
+    sim.primary().folder.stick()
+    Probe(sim).resume(request, 0)
+    sim.run_for(0.1)
+    owed = resumes(sim.primary().node.cells[0].service.scheduler, 30 * 86_400)["probe"]
+    assert wire.from_phone.decode(msgspec.msgpack.encode(owed)) == owed

@@ -89,7 +89,7 @@ class CellScheduler:
     def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
         """Answer a handed rider's own resume, if starting afresh would cost its place in a batch or a queue."""
         seat = self.seats.by_phone.get(connection.phone)
-        if not (seat and (seat.job or seat.state is STARTING) and (session := seat.session)):
+        if not (seat and (seat.running or seat.state is STARTING) and (session := seat.session)):
             return False
         same = (seat.connection, session.id, None) == (connection, resume.session, resume.from_cell)
         if same := same and session.begins_with(resume.position, resume.text_hash):
