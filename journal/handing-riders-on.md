@@ -15,7 +15,7 @@ The last primary knows all of that, and is alive.
 ## The design
 
 1. **It resumes for its phones** (`cell/handover/riders.py`). When it steps down it sends the `Resume` that each would send, from the first ack that it still held. The new primary answers on the phone's own link, or on a bridge.
-   It sends the reply from its start, under a ticket made from the phone's and the session's id. The phone's own resume is answered under its own ticket, and keeps any place in a batch. A phone that has spoken first is left alone, and so is a cell in doubt, where only a phone can vouch.
+   It sends the reply from its start, under a ticket made from the phone's and the session's id. The phone's own resume is answered under its own ticket, and keeps its turn. A phone that has spoken first is left alone, and so is a cell in doubt, where only a phone can vouch.
 2. **It names each session's verifier,** in the request to take the cell. A helper keeps its sessions. The last primary's go to the successor if a check can top them up, and otherwise stay too.
    So in a pool the forecast of a move has no queue of prefill in it, and the usual rules move the text later. Without lending the successor still takes everything.
 3. **Every verifier that will give the first turns is asked for short batches,** and not only the successor. An idle successor runs none.

@@ -532,3 +532,46 @@ A full cell took 8 and 30 s to go home on ea45eeb. Before it, it took 13 and 36 
 The check's own error:
 
 12. A `Leave` that a phone had left on a stalled link arrived during a radio outage, when no other link held the seat, so the server rightly ended it. The judge was left as it is.
+
+## Missed editions, late requests and handed riders
+
+A model that had written none of the code read the newest rules, and staged the history that should defeat each on three to five real servers with etcd. The judge was `tests/independent/storm`'s, which goes by what phones sent and got.
+The engine wavered, except in hubs. The load was 54 to 70 on 32 cores, so no wait was judged. The same model mended what it found, each with a test that failed first, and the staged history then held.
+
+| History | Result | Mended in |
+| --- | --- | --- |
+| An app is closed during a drain, and opens again with another question | **It was shown its old reply.** A handover answered under the phone's last ticket, and every app counts from 1. See [handing riders on](handing-riders-on.md#what-failed-or-was-guessed-wrong). | 902bf1b3, e980aa1a |
+| One server is dead. Four replies expire, and their phones are told so. After a power cut two ask again, and the server returns. | **Those two came back.** A waiting request spared any copy that it matched, however late it came. | 8e38efe4 |
+| Two servers of four miss a longer `retention_s`. They return, and the other two crash before the next look at the store. | **Four of four replies expired.** The primary forgot the longer one with the last server that had it. The same happened with two disks and the store restored. | 44efaa81 |
+| A cell is removed, and its last primary misses a longer `retention_s`. The others restart, and the cell is put back in time. | **Four of four expired.** That server's note of its dropped copy expired the two whole ones. | a06cdd60 |
+| After a power cut, the primary misses a shorter `retention_s`, and dies | **The current notice was lost.** It was stamped in a line that the successor closed before serving. | 2a2575df |
+| The backhaul is cut, and `apply` gives the silent home a new machine at another address | **Two primaries.** Only a machine that left by name was checked. | 8a7be5ff |
+| The only server that knows a longer `retention_s` is dead, and the store and the other disks predate it | **Four of four expired.** Nothing in reach knows of the edit. The promises had said so only of a site. | Cannot be |
+| A cell of four is split in two. One half changes the record, and three etcd members are put back. Only the other half then reaches them. | Held: with either half first, with that half paused throughout, and with one member paused and not put back. One member put back alone exited, and the cell held. | |
+| The primary and a standby sleep through a takeover and the cell's removal. The rest go back, and two of their disks then go forward again. | Held | |
+| A short winner takes a loser's tail of about 60 tokens. The disk with the winner's own ending returns later. | Held for 64 replies, whichever ending their phones had been shown | |
+
+| Storms | Servers | Rounds | Tokens | Result |
+| --- | --- | --- | --- | --- |
+| `standin`: only a late standby's disk and the reserve's are left | 4 | 9 | 17,835 | Held |
+| `retire`: faults around `drain --erase`, which went through in 10 | 3 | 22 | 17,260 | Held |
+| Doubt, rival histories and old disks | 6 | 15 | 38,884 | **1 expired reply came back** |
+| `retention`, with hubs and old disks | 3 | 42 | 27,213 | **1 expired reply came back** |
+| The last two again, with the same seeds, after 8e38efe4 | 6 and 3 | 11 and 28 | 43,114 | Held |
+
+Those two faults led to the second history. The model had excused it, since any wait cleared its record of a denial. That excuse is gone, and 20,000 histories pass with the new rule.
+Two mutants had been caught only through such a revival, and were given other histories. The model has no settings or tickets, so the other fixes are not in it.
+
+### Choices
+
+- **A request notes the marks as its phone began to wait.** Only the last four lines are noted, since a cell keeps a mark for every line that it has had, and 8,000 requests may wait. A copy from before those can still come back to the phone that names its text.
+  One set of marks in the primary's memory would be lost in a second power cut. A third number for each line would be exact, but changes every message and file that has lines. Neither was built.
+- **The record has the latest edition's number and its retention.** Looking at the store sooner would not help a server that cannot take an edition. The number only ever lengthens a retention, so an edition that survives in nothing but a record keeps text longer until a later one passes it.
+
+### Wrong guesses
+
+- The removed cell's history held at first, since its standbys had kept running and took over with no census.
+- A handed rider's own resume was first answered afresh unless its turn was in a batch. That took a full cell's longest wait in the simulator from 1.991 to 2.006 s.
+- Text that a restarted primary prefills from its own disk seemed able to poison the cache. By the source, the cache compares the tokens that an entry was made from.
+
+That prefill, a restarted server's putting off calls that are in no hurry, and the shorter wait for a recovery's last server had no history of their own, and were only read and left to the storms.
