@@ -357,6 +357,8 @@ class RecordCheck:
             return
         ticket = fields[0]
         who = f"phone {phone} ticket {ticket} on link {event['link']} to s{link.server}"
+        if tag == ACK and ticket >= 2**30 and not fields[2] and (phone, ticket) not in self._own_tickets:
+            return  # a sign of progress, ahead of the `Admit` that names its session
         if tag == ADMIT and ticket >= 2**30:
             self._own_tickets[phone, ticket] = own_ticket(ticket, b64decode(fields[1]))
         session = self._tickets.get((phone, self._own_tickets.get((phone, ticket), ticket)))

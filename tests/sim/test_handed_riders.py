@@ -169,3 +169,13 @@ def test_a_whole_reply_that_is_being_sent_again_can_be_handed_on_after_a_month_o
     sim.run_for(0.1)
     owed = resumes(sim.primary().node.cells[0].service.scheduler, 30 * 86_400)["probe"]
     assert wire.from_phone.decode(msgspec.msgpack.encode(owed)) == owed
+
+
+def test_a_handed_rider_that_resumes_on_a_new_link_is_not_challenged():
+    sim = running()
+    Probe(sim).ask(LONG)
+    drain(sim)
+    sim.run_for(0.3)
+    (again := Probe(sim)).resume(LONG, 1)
+    sim.run_for(0.2)
+    assert again.all(wire.Admit) and not again.all(wire.Refuse)

@@ -16,6 +16,7 @@ USUAL_REQUEST_FIELDS = 5
 NOTICE_MARK = "\ufdd2"  # in a request, this and a notice's version stand for its text
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
 
+HANDED = 2**30  # the least ticket that a handover makes
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
 StopString = Annotated[str, Meta(min_length=1, max_length=limits.MAX_STOP_CHARS)]
 Credential = Annotated[str, Meta(min_length=1, max_length=limits.MAX_CREDENTIAL_CHARS)]
@@ -399,7 +400,7 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
 
 def handed_ticket(ticket: int, session: bytes) -> int:
     """For answers that a phone has not asked for. An app that restarts uses its old tickets for other requests."""
-    return ticket if ticket >> 30 else ticket ^ (int.from_bytes(session[:4]) >> 2 | 1 << 30)
+    return ticket if ticket >= HANDED else ticket ^ (HANDED + (int.from_bytes(session[:4]) >> 2))
 
 
 def stamp(now: float) -> int:

@@ -11,6 +11,7 @@ from functools import partial
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import Seat
+from draftcell.protocol.phone import HANDED
 
 PHONE_TRIP_S = 0.3  # within which a phone's answer arrives, or the next of the messages that it sent together
 
@@ -44,7 +45,7 @@ class Contests:
 
     def wins(self, connection: PhoneConnection, ticket: int, seat: Seat, holder: PhoneConnection) -> bool:
         """If not, the connection has been challenged, and must be told to ask again after `PHONE_TRIP_S`."""
-        newer = ticket >= seat.ticket and connection.serial > holder.serial
+        newer = (ticket >= seat.ticket or seat.ticket >= HANDED) and connection.serial > holder.serial
         return (newer and connection not in self._challenges) or self.current(connection, (holder, seat.ticket))
 
     def current(self, connection: PhoneConnection, against: object) -> bool:
