@@ -316,6 +316,8 @@ class Phone:
     def _receive(self, link, message, size):
         link.heard_at = time.monotonic()
         tag, *fields = message
+        if not self.vouches and tag not in (STATUS, PREFIXES) and fields[0] >= 2**30:
+            return  # a phone of 0.4.0 does not know a handover's ticket
         self.note("recv", link=link.id, message=message[:7] if tag == ACK else message, size=size)
         if tag == STATUS:
             self._status(link, fields)

@@ -5,10 +5,10 @@ import asyncio
 import sys
 from pathlib import Path
 
-from . import access, clients, histories, reports, seats, secrecy, sharing, store
+from . import access, clients, handovers, histories, reports, seats, secrecy, sharing, store
 from .case import Case
 
-MODULES = access, clients, histories, reports, seats, secrecy, sharing, store
+MODULES = access, clients, handovers, histories, reports, seats, secrecy, sharing, store
 CASES = {case.__name__: case for module in MODULES for case in module.CASES}
 
 parser = argparse.ArgumentParser(description=__doc__)

@@ -16,7 +16,7 @@ from ..target import reply
 
 
 class Crowd:
-    """Phones that send no drafts. Each seat is timed from its `Admit` to its last token."""
+    """Phones that send no drafts and follow no handover, so they need free cores."""
 
     def __init__(self, fleet, http):
         self.fleet, self.http, self.tasks, self.sessions = fleet, http, [], {}
@@ -67,8 +67,8 @@ class Crowd:
             if answer[0] == ACK and answer[3]:
                 tokens, last = tokens + answer[3], now
                 self.wrong += [answer] * (tokens != due[: len(tokens)])
-            if now > alive + 2:
-                await link.send(ALIVE, answer[5] if answer[0] == ACK else 0)
+            if answer[0] == ACK and now > alive + 2:
+                await link.send(ALIVE, answer[5])
                 alive = now
 
     async def watch(self):
