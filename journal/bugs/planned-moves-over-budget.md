@@ -92,4 +92,19 @@ Letting such prefill ignore the pace, but not the longest wait, changed nothing:
 In the simulated `scarce-uplink`, one phone with a channel of 0.09 waits 2.06 s at the return home. It was admitted 0.7 s before the handover. Its resume took 1.4 s on the crowded uplink, and brought only a token that it had.
 At de69f1c that seed's longest wait was 1.92 s. Three other seeds give 1.62 to 1.84 s, and gave 1.60 to 1.64 s then.
 With no calm ticks this seed passes, with 1.53 s. One seed cannot tell that from luck, so it was not changed.
-`test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink` is expected to fail, for that one wait alone.
+[The last primary now resumes for its phones](../handing-riders-on.md), and that wait is 0.78 s. `test_a_kill_and_the_return_home_keep_every_promise_on_a_scarce_uplink` allows 1.3 s.
+A client that does not know the handed ticket still waits for its own resume, now with no pause in drafts. That was not measured.
+
+## A full pool on real processes
+
+The independent check's `full-pool` was run with seed 42 and only rolling restarts, on six cores. Each row is one run. Every run also broke the 5 s in its closing power cut, when the check lagged by 1.4 to 2.3 s.
+
+| Source | Drains | Waits of over 2 s | Their cause |
+| --- | --- | --- | --- |
+| da24bfea | 12 | One, of 2.39 s | Not traced |
+| b47b73c2 | 6 | One, of 2.32 s | The phone repeated an older resume while its session was starting, and so went to the back of the round. Mended in dd9942e7. |
+| dd9942e7 | 6 | Two, the first of 2.16 s | That phone had repeated a resume just before the move, so the last primary handed on too short a wait. Mended in 4ea579e2. |
+| 4ea579e2 | 6 | One, of 2.21 s | The phone changed links three times in a second, and its session was started again four times. Each start drops a turn that is under way. That is open, and no test shows it. |
+
+The second has the same shape as the wait of 1.1 s and 1.2 s above. `tests/sim/test_handed_riders.py` has both that were mended.
+In the simulator at b47b73c2, 50 fresh fleets with batches of 100 to 300 ms had no wait over 1.84 s. Four of them had not moved after 25 s.
