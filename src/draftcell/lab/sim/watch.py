@@ -84,7 +84,7 @@ class Watch:
         self._on_disk: dict[tuple[int, Process], Replies] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._given_up: Container[Machine] = ()
-        self._doubts: dict[object, tuple[float, list[Lengths]]] = {}  # when each began, and the other disks then
+        self._doubts: dict[object, tuple[float, dict[Machine, Lengths]]] = {}  # when each began, and the disks then
         self._early: set[tuple[int, Member]] = set()  # by cell: those that said so when they were last seen running
         self._records: dict[int, Record] = {}
         cluster.on_machine = self._attach
@@ -259,15 +259,21 @@ class Watch:
             early = copy.early or (tuple(record.names) == record.site and copy.in_step_epoch < record.epoch)
             (self._early.add if early else self._early.discard)((cell, member))
         disks = cache(lengths_on_disk)
-        machines, doubt = self._cluster.machines.values(), (cell, record.dated, record.unmerged)
-        present = [disks(each, cell) for each in machines if record.unmerged and each.name not in record.unmerged]
+        doubt = cell, record.dated, record.unmerged
+        present = {each: disks(each, cell) for each in self._asked(cell, record)}
         began_at, at_first = self._doubts.setdefault(doubt, (self._cluster.world.now, present))
         for session, (length, shown_at) in list(self._shown[cell].items()):
             owed = shown_at > kept_since and session not in self.erased
-            pairs = zip(present, at_first if shown_at < began_at else present, strict=False)
+            pairs = ((now, at_first.get(each, {}) if shown_at < began_at else now) for each, now in present.items())
             left = max((min(now.get(session, -1), then.get(session, -1)) for now, then in pairs), default=length)
             if owed and (short := self._short(cell, session, min(length, left), disks, self._early)):
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
+
+    def _asked(self, cell: int, record: Record) -> list[Machine]:
+        """By a census that left a doubt. Only the missing server may remember a former candidate."""
+        fleet, machines = self._cluster.fleet, self._cluster.machines
+        names = next(([*fleet.candidates(each), *record.holders] for each in fleet.cells if each.id == cell), machines)
+        return [machines[name] for name in machines if record.unmerged and name in {*names} - {*record.unmerged}]
 
     def _forgotten(self, cell: int, record: Record) -> bool:
         """Its epoch was served by a process that has died, and no disk that answered knows that. So it may recur."""
