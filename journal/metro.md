@@ -129,3 +129,45 @@ They then answered late and were dropped as standbys, which began more copies. O
 ## All 270 stations
 
 Forty stations cannot show whether 270 servers found a fleet at once, whether etcd carries them, how 30 neighbours return when most cells have lost every candidate, or what a hub of five cells does to its heirs.
+
+It ran once, at 776bd630, with seed 1: 89,687 phones in 306 cells, on 238 machines with 1,251 cores, laid out as in the third run. Seventy machines ran the crowd. It cost 275 core-hours.
+Each machine judged its own history in 49 s at most, of 37 GB and 1.3 million replies in all, and the join took 47 s. **The run failed, on time alone.**
+
+| | Wanted | Measured |
+| --- | --- | --- |
+| Exact, Saved, Once | Held | Held |
+| Dark cells; commands by an operator | None | None |
+| Tokens/s from 40 to 80 s; in the whole run | | 1,148,276; 1,119,761 |
+| From 40 to 80 s: the first token at p99; the slowest 5% | 2 s; 5 tokens/s | 0.99 s; 5.15 tokens/s |
+| Refusals from 40 to 80 s | | 8,294 |
+| Slowest resume: the hub of five cells; the cut-off station | 5 s | 2.20; 0.66 s |
+| Slowest resume after 30 neighbours' power cut | 5 s | **6.1 s, for 41 replies of one cell** |
+| Fair | Held | **Broken 2,953 times, with waits of up to 10.3 s** |
+| Load late at p99: phones; shapers | | 333; 226 ms |
+| A hub's cores and memory: median and most | | 2.6 and 4.5; 450 and 960 MB |
+| The busiest process of an ordinary machine: median and most | | 0.56 and 0.80 of a core |
+| etcd, from 40 to 80 s | | 330 requests and 100 writes a second, and 0.35 of a core and 110 MB on each member |
+| `status` from two cores: idle; under load, with a server that hung | 3 s | 1.5 s; **3.1 to 3.7 s**, of which 2 s is its timeout |
+
+### The late waits followed the hosts
+
+These hosts withheld far more CPU than those of the smaller runs. Here are the 264 cells that were not at home on a struck server, by the most that their home lost in any 5 s:
+
+| Part of the CPU withheld | Cells | With a wait of over 2 s |
+| --- | --- | --- |
+| Under 20% | 114 | 0 |
+| 20% to 40% | 83 | 3 |
+| 40% to 60% | 57 | 8 |
+| Over 60% | 10 | 8 |
+
+Of those three, one lost all its other candidates in the power cut, which the promise allows. One's phones ran on a machine that lost 64%, and the third was beside a server that lost up to 66%.
+The worst cell's home lost half of its CPU for the whole run, and its standbys up to 52% and 72%. The cell that resumed late needed a server that lost a third, and took 4.9 s to start.
+
+That does not excuse the product, since sound servers stood near most of those cells. The logs show three things to mend:
+
+1. **Standbys churn.** There were 4,215 catch-ups in 240 s. A standby that is briefly late is dropped, catches up and is listed again, sometimes for under a second. Each round costs CPU on the server that is short of it, and writes to etcd.
+2. **A starved primary stays.** The worst cell's home could not get an answer from etcd in time, refused riders for want of CPU, and kept its cell for 80 s.
+3. **A founding can swamp a slow server.** Every cell asks every server. One that had lost 70% of its CPU was still working on hundreds of cells after 40 s, and 284 were in doubt for want of its answer.
+   I replaced that machine before the run began, and the doubt ended within seconds.
+
+The report's table of faults gave the power cut 3.25 s, while its check of the promises found the 6.1 s. I have not traced that.
