@@ -20,15 +20,16 @@ class Acks:
     def gained(self, seats: list[Seat], orders: list[Order], now: float) -> None:
         at = stamp(now)
         for seat, order in zip(seats, orders, strict=True):
-            self._owed[seat] = None
             if order.draft_max or now >= seat.gather_until or seat.session is None or seat.session.finish:
                 self.write(seat, order, now, at)
+            else:
+                self._owed[seat] = None
 
     def write(self, seat: Seat, order: Order, now: float, at: int) -> None:
         """Show the phone all that it lacks, with the next write. `at` is the stamp for `now`."""
+        if seat.gather_until:
+            self._owed.pop(seat, None)
         session, position = seat.session, seat.sent
-        if self._owed.pop(seat, True) is None and session is not None:
-            self._outbox.add_piece(session.piece(position))
         if session is not None and seat.connection is not None:
             if (throttle := seat.connection.throttle) is not None and throttle.account.owed_s(now) > UNORDERED_S:
                 order = NO_DRAFT  # so a phone that knows nothing of shares keeps to its own
@@ -43,12 +44,6 @@ class Acks:
         for seat in [seat for seat in self._owed if now >= seat.gather_until]:
             self.write(seat, NO_DRAFT, now, stamp(now))
 
-    def save(self, seat: Seat) -> None:
-        """Tokens join a write with their ack, or else before anything else happens to their session."""
-        if seat in self._owed and seat.session is not None:
-            self._outbox.add_piece(seat.session.piece(seat.sent))
-
     def forget(self, seat: Seat) -> None:
-        self.save(seat)
         self._owed.pop(seat, None)
         seat.gather_until = 0.0

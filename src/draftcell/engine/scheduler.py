@@ -151,8 +151,6 @@ class CellScheduler:
         self.seats.follow_controller()
 
     def touch(self, session: Session) -> None:
-        if (seat := self.seats.by_phone.get(session.head.phone)) is not None:
-            self._acks.save(seat)
         self.outbox.add_piece(self.primary.table.touch(session))
 
     def drafted(self, seat: Seat, draft: Draft, size: int, now: float) -> None:
@@ -214,7 +212,7 @@ class CellScheduler:
         """
         engine = self.placement.prefill.engine if lent_by is None else lent_by
         outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
-        clock, drafts = self.primary.table.clock, self.controller.drafts
+        clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
         for (seat, job), verdict in zip(turns, verdicts, strict=False):
             session, tokens = seat.session, verdict.tokens
             if verdict.spent_s:
@@ -230,6 +228,7 @@ class CellScheduler:
                 raise BrokenPromiseError(f"session {session.id.hex()} was checked by another engine than its own")
             session.tokens.fromlist(tokens)
             session.finish, session.touched = verdict.finish, clock
+            add_piece(session.piece(job.position))
             held = drafts[seat.number]
             held.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
