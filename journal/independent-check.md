@@ -558,9 +558,13 @@ The engine wavered, except in hubs. The load was 54 to 70 on 32 cores, so no wai
 | Doubt, rival histories and old disks | 6 | 15 | 38,884 | **1 expired reply came back** |
 | `retention`, with hubs and old disks | 3 | 42 | 27,213 | **1 expired reply came back** |
 | The last two again, with the same seeds, after 8e38efe4 | 6 and 3 | 11 and 28 | 43,114 | Held |
+| `retire` at 6d69ca3f, with the gateway and apps of this release and of 0.4.0 | 3 | 12 | 132,431 | Held |
+| A mix with changes of model, at 6d69ca3f | 4 | 10 | 8,870 | Held |
 
 Those two faults led to the second history. The model had excused it, since any wait cleared its record of a denial. That excuse is gone, and 20,000 histories pass with the new rule.
 Two mutants had been caught only through such a revival, and were given other histories. The model has no settings or tickets, so the other fixes are not in it.
+
+`faults wavering-few --only rolling_restart` (e980aa1a, seed 731241, a load of 64) had no wrong token through 16 drains. It had **24 late resumes**. The first listed took 9.9 s across the closing power cut, and they were not traced.
 
 ### Choices
 
