@@ -41,7 +41,9 @@ def test_a_planned_handover_loses_nothing_while_phones_are_still_on_the_old_prim
     sim.run_until(lambda: sim.primary() is not old and sim.serving(), 3, "a handover")
     sim.run_for(0.5)
     assert probe.tokens()
-    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
+    for ticket in {ack.ticket for ack in probe.all(wire.Ack)}:  # the successor sends it all again under another
+        tokens = [token for ack in probe.all(wire.Ack) if ack.ticket == ticket for token in ack.tokens]
+        assert stored(sim, LONG)[: len(tokens)] == tokens
     assert longest_wait_s(sim) < 2
 
 
