@@ -15,7 +15,7 @@ works through them all, although nearly all have been given up. In the run that 
 
 ## The fix
 
-The calls to one member share their dials (`storage/etcd_pool.py`). A call takes whichever connection is free first. Four dials may be pending, and beyond that one is made every 0.5 s, since a network that has healed may never answer
+The calls to one member share their dials (`records/etcd_pool.py`). A call takes whichever connection is free first. Four dials may be pending, and beyond that one is made every 0.5 s, since a network that has healed may never answer
 the old ones. A try that has not been sent ends with its call. What makes a connection count as leading to the same store has not changed.
 
 The same case now took 2.6 and 2.8 s, and 2.1 s with a login.

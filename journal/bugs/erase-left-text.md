@@ -30,7 +30,7 @@ A copy that is apart gives exit code 1 and its server's name. It does not choose
 
 ## The tests
 
-`tests/sim/test_erasure_rounds.py` and `tests/storage/test_changed_retention.py`.
+`tests/sim/test_erasure_rounds.py` and `tests/disk/test_changed_retention.py`.
 
 ## What it cost
 

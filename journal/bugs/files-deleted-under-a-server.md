@@ -27,8 +27,8 @@ accident on all servers no longer loses a running reply.
 
 ## The tests
 
-`tests/storage/test_disturbed_files.py` disturbs a folder in 13 ways, copies it as a kill would leave it, and opens the copy. One test deletes the folder 150 times during writes.
-`tests/storage/test_damaged_server.py` deletes, or cuts the log of, all three folders of real servers, and then cuts the power.
+`tests/disk/test_disturbed_files.py` disturbs a folder in 13 ways, copies it as a kill would leave it, and opens the copy. One test deletes the folder 150 times during writes.
+`tests/disk/test_damaged_server.py` deletes, or cuts the log of, all three folders of real servers, and then cuts the power.
 
 ## What it cost
 

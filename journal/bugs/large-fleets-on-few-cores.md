@@ -17,4 +17,4 @@ This release's primary takes more CPU for each token, so it has less room on suc
 
 ## The test
 
-There is none, since the simulator charges nothing for computing.
+There is none, since the cause is not known. [Starved servers](starved-servers-in-a-metro.md), which look alike, have one.

@@ -17,6 +17,12 @@ A restarted server now [sees to its dark cells first](../metro.md#coming-back-fr
 [A second run](../metro.md#the-second-run) resumed in 4.95 s. In the simulator, a server that starts after 3 s with a third of the others' speed still took 5.2 s.
 Since then [the start is a tenth shorter, and a dead candidate is given 0.1 s](../dark-district.md). Beside a dead candidate, a cell still waits for its slowest live one.
 
+[The third run](../metro.md#the-third-run) resumed in 2.05 s. With [all 270 stations](../metro.md#all-270-stations), 30 neighbours lost power, and 41 replies of one cell were late, after up to 6.1 s.
+That cell needed a server whose host withheld a third of its CPU, and which took 4.9 s to start.
+
 ## The test
 
-`tests/sim/test_dark_cells_first.py` holds the order of the work, and none holds the 5 s with so slow a server. The simulator resumes `district-power-cut` in 2.1 s.
+`tests/sim/test_dark_cells_first.py` holds the order of the work. The simulator resumes `district-power-cut` in 2.1 s.
+
+The second test in `tests/sim/test_starved_servers.py` is expected to fail. One candidate is dead, and the home starts 3.5 s after the repair, a hundred times slower than the others. On four seeds its eight riders waited 8.5 to 12.7 s.
+With the same late start at the usual speed, they wait 4.3 s.

@@ -23,7 +23,7 @@ without its log, or have had the old log played into it. Both are now emptied by
 ## The tests
 
 `test_the_sessions_of_a_switched_fleet_outlast_their_stamp` and `test_old_sessions_are_deleted_only_if_their_stamp_names_another_model` in `tests/storage/test_binding.py`, and
-`test_an_upgrade_that_the_disk_has_no_room_to_finish_keeps_the_old_file` in `tests/storage/test_disturbed_files.py`. The last plants the full disk at the checkpoint; it was not seen on a real one.
+`test_an_upgrade_that_the_disk_has_no_room_to_finish_keeps_the_old_file` in `tests/disk/test_disturbed_files.py`. The last plants the full disk at the checkpoint; it was not seen on a real one.
 
 ## What it cost
 

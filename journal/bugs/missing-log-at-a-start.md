@@ -23,7 +23,7 @@ date was put back; their age is now counted again from then.
 
 ## The tests
 
-`test_a_start_reports_lost_writes_and_deletes_what_is_left_of_none` and `test_a_date_that_is_put_back_deletes_nothing_that_was_set_aside`, in `tests/storage/test_disturbed_files.py`.
+`test_a_start_reports_lost_writes_and_deletes_what_is_left_of_none` and `test_a_date_that_is_put_back_deletes_nothing_that_was_set_aside`, in `tests/disk/test_disturbed_files.py`.
 
 One test changed. `test_a_kill_is_not_reported_and_a_torn_last_write_gets_only_a_warning` made its torn write by damaging one that had been confirmed. That is a lost write, and is now reported. The test
 puts back the `last-write` of the write before, as a power cut would leave it, and asserts what it did.

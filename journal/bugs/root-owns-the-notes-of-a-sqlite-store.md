@@ -14,7 +14,7 @@ The worker makes the store and its two notes for its own user alone.
 
 ## The fix
 
-As root, it gives each file that it makes to the owner of the store, or of the folder if there is no store yet (`storage/sqlite_worker.py`). SQLite does the same with its journal.
+As root, it gives each file that it makes to the owner of the store, or of the folder if there is no store yet (`records/sqlite_worker.py`). SQLite does the same with its journal.
 
 ## The test
 

@@ -21,7 +21,7 @@ would give up the other sessions and cells too.
 
 ## The test
 
-`tests/storage/test_overwritten_files.py` now saves sessions with a prefix, and with a prompt that is stored as a block. `tests/storage/test_unreadable_entry.py` starts from such a log.
+`tests/storage/test_overwritten_files.py` now saves sessions with a prefix, and with a prompt that is stored as a block. `tests/disk/test_unreadable_entry.py` starts from such a log.
 
 ## What it cost
 

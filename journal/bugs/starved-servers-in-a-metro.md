@@ -20,4 +20,5 @@ No fix has been tried.
 
 ## The test
 
-None yet.
+The first in `tests/sim/test_starved_servers.py` is expected to fail. A primary with 120 riders becomes a hundred times slower, beside sound standbys. On four seeds it kept its cell, and the longest waits were 5.0 to 5.3 s.
+Left at its speed, it gives 0.78 s. That slowdown stands in for a full cell on half a core, and is no model of the hosts. The test shows only the second rule.

@@ -18,7 +18,7 @@ its choice. A restore can take 0.2 s and keep the cluster's id, so nothing that 
 
 Every reading now carries an *era*, which changes whenever the store may have been restored.
 
-- For etcd, a server holds one connection open to each member (`storage/etcd_connections.py`). A new connection belongs to the old era only if one of those answers after
+- For etcd, a server holds one connection open to each member (`records/etcd_connections.py`). A new connection belongs to the old era only if one of those answers after
   it was made. Another member counts only if it has a quorum, since one that was cut off may have run through a restore. A swap is sent only on a connection of the era
   in which it was decided. A key that was deleted and written again is a new era, and the record counts its own puts, which shows a write by hand.
 - For SQLite, a note beside the file has the inode and change time that the servers last left. A copy cannot carry that time along.

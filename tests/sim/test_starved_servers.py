@@ -1,0 +1,40 @@
+"""One server's host takes its CPU away. To keep the crowds small, each call of the core costs far more than in life."""
+
+import pytest
+from simulated import events, running
+
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.world import ViolationError
+
+SOUND = Hardware(call_s=2e-6)
+STARVED_CALL_S = 2e-4
+LATE = pytest.RaisesExc(ViolationError, match="fair was broken")
+
+
+def starve(machine):
+    machine.process._call_s = STARVED_CALL_S
+
+
+@pytest.mark.xfail(strict=True, raises=LATE, reason="starved-servers-in-a-metro.md")
+def test_riders_keep_their_turns_when_their_primary_is_starved_beside_sound_standbys():
+    sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
+    starve(sim.primary())
+    sim.run_for(10)
+    sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late-resumes-after-a-district-loses-power.md")
+def test_replies_resume_after_a_power_cut_beside_one_dead_server_and_one_starved_one():
+    sim = running({"count": 8, "reply_tokens": 3000}, servers=5, hardware=SOUND, for_s=3)
+    for machine in sim.machines.values():
+        sim.faults.kill(machine)
+    sim.run_for(2)
+    repaired_s = sim.now_s
+    sim.run_for(1)
+    for name in "s1", "s2", "s3":
+        sim.machines[name].start(sim.fleet)
+    sim.run_for(2.5)
+    sim.machines["s0"].start(sim.fleet)
+    starve(sim.machines["s0"])
+    sim.run_for(repaired_s + 5 - sim.now_s)
+    assert len({row["phone"] for row in events(sim, "ack", repaired_s) if row["tokens"]}) == 8
