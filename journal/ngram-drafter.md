@@ -54,7 +54,7 @@ A model's drafter in Python still draws all, which is small beside its step. Agr
 
 ## Beside the server's guesses
 
-[The manual](../docs/performance.md#drafters) has the figures. A table from the server's own corpus adds nothing. On the real model a lone rider was slower with both than with the server's alone in all three pairs of runs,
+[The last section](#the-figures-of-050) has the figures. A table from the server's own corpus adds nothing. On the real model a lone rider was slower with both than with the server's alone in all three pairs of runs,
 by 9% to 21%, though the machine's speed drifted by more than that. I guessed that the merge counts the same evidence twice.
 Four more pairs, at a load of 68 to 84, gave +1%, 0%, +2% and −14%, which does not bear that out. It needs a quiet machine.
 
@@ -80,7 +80,7 @@ What remains is the time that the cell takes to notice, which cost up to 14% ove
 
 ## With a real model, on a loaded machine
 
-`benchmarks/model_goodput.py --drafts ngrams --table FILE` ran [a real model](../docs/performance.md#a-real-model) over loopback, on four threads, in alternating runs of 12 s. Other work kept the machine's load between 23 and 65 on 32 cores,
+`benchmarks/model_goodput.py --drafts ngrams --table FILE` ran [a real model](figures-0.3.0.md#a-real-model) over loopback, on four threads, in alternating runs of 12 s. Other work kept the machine's load between 23 and 65 on 32 cores,
 so only the first row's differences exceed the noise. The phones ran at most 10 ms late at p99.
 
 | Riders | Server's guesses | No drafts | N-grams | 135M |
@@ -89,3 +89,16 @@ so only the first row's differences exceed the noise. The phones ran at most 10 
 | 1 | Yes | 50 (39–71) | 42 (31–65) | 61 (41–64) |
 | 12 | No | 103 (80–106) | 94 (92–98) | 108 (89–111) |
 | 12 | Yes | 172 (163–240) | 242 (142–252) | 266 (186–288) |
+
+## The figures of 0.5.0
+
+`benchmarks/ngram_round_trips.py` simulates the cell of `ranked`. It replays SmolLM2-1.7B's replies to 641 travel questions from the Schema-Guided Dialogue data set, and SmolLM2-135M's guesses at 30 steps a second.
+The corpus is 2,537 replies to other dialogues. A small model repeats itself more than a large one, so expect other gains on other text. Entries are the median and range of three runs.
+
+| Riders, round trip | Server's guesses | No drafts | N-grams | 135M |
+| --- | --- | --- | --- | --- |
+| 1, 20 ms | No | 33 | 74 (72–77) | 33 |
+| 1, 80 ms | No | 32 | 47 (45–47) | 32 |
+| 1, 20 ms | Yes | 142 (131–144) | 142 (130–143) | 142 (130–144) |
+| 300, 20 ms | No | 2,137 | 7,065 (6,967–7,145) | 5,425 (5,413–5,490) |
+| 300, 20 ms | Yes | 8,193 (8,167–8,216) | 8,144 (8,116–8,181) | 9,412 (9,293–9,476) |
