@@ -222,3 +222,17 @@ def test_a_former_candidate_that_a_census_left_out_is_merged_by_the_next():
     assert census.left_out == ("s9",)
     census.want(2, 3)
     assert census.to_merge == ["s9"]
+
+
+def test_a_doubt_ends_only_after_the_merge_of_a_former_candidate_that_the_missing_server_remembers():
+    sim, probe = with_a_reply(servers=9)
+    sim.reload(at_home(sim.fleet, "s1"))
+    sim.run_until(lambda: "s0" not in sim.record(0).holders, 30, "the old home to be dropped")
+    sim.run_for(1)
+    wake = sim.faults.inject("pause", sim.machines["s8"])
+    for start in [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(1, 8)]:
+        start()
+    sim.watch.give_up()  # the other rider's last tokens are gone
+    doubts(sim, "s8")
+    wake()
+    reaches_the_mark(sim, probe)

@@ -25,6 +25,7 @@ class Census:
         self.taken_at = -inf  # when the last roll call that everyone answered began
         self.left_out: tuple[str, ...] = ()  # of that roll call
         self.present: tuple[Member, ...] = ()  # at it
+        self.recalled: dict[str, tuple[str, ...]] = {}  # former candidates, by the server that has returned with them
         self._context = context
         self._off_site = claim.record.unmerged if claim.on_site else ()
         self._named = claim.record.holders
@@ -64,6 +65,7 @@ class Census:
             self.left_out, self._off_site = (*awaited, *self._off_site), ()
             self.present = tuple(member for name, member in self._merged.items() if name in self._present)
             self.taken_at, self._after, self.without, self._former = self._called_at, None, frozenset(), ()
+            self.recalled = {}
         elif now >= self._repeat_at:
             self._repeat_at = now + HEARTBEAT_S
             for name in filter(self._merged.__contains__, awaited):
@@ -85,6 +87,6 @@ class Census:
     def _roll(self) -> list[str]:
         if self._after is None:
             return []
-        context = self._context
-        names = dict.fromkeys([*self._named, *self.left_out, *context.candidates, *self._former, *context.former()])
+        context, former = self._context, sum(self.recalled.values(), self._former)
+        names = dict.fromkeys([*self._named, *self.left_out, *context.candidates, *former, *context.former()])
         return [name for name in names if name != context.me.name and name not in (*self.without, *self._off_site)]

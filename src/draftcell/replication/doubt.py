@@ -178,6 +178,7 @@ class Doubt:
     def witnessed(self, name: str, witness: Witness, now: float) -> None:
         if name in self.missing and not self._ending:
             self._heard_at, self.returned_at = now, self.returned_at or now
+            self._primary.census.recalled[name] = witness.former
             if witness.known is None and name not in (*self._context.candidates, *self._context.former()):
                 self._primary.census.without |= {name}  # a founding lacked only its word that it has no copy
 
