@@ -160,9 +160,10 @@ Every change to an existing test, judge or stand-in was read, and so were most c
 
 | Commit | Fault | Why no test saw it |
 | --- | --- | --- |
-| 40e05542 | A planned move answered on a name's newest link, under the old ticket. An app that had restarted, and had been refused by the closing cell, was shown its last run's reply as the answer to a new question. | It takes a seat that is still running, the same ticket, and a spare link before any admission. |
-| 40e05542 | A seat that only sends a whole reply again has had no turn, so its wait counted from the clock's zero. After 25 days of uptime that did not fit the message, and the successor would have closed the link. | The simulator's clocks start low. |
+| 40e05542 | A planned move answered on a name's newest link, under the old ticket. An app that had restarted, and had been refused by the closing cell, was shown its last run's reply as the answer to a new question. Since 902bf1b3 that answer has a ticket which names its session. | It takes a seat that is still running, the same ticket, and a spare link before any admission. |
+| 40e05542 | A seat that only sends a whole reply again has had no turn, so its wait counted from the clock's zero. After 25 days of uptime that did not fit the message, and the successor would have closed the link. The wait is now capped. | The simulator's clocks start low. |
 | f109eebf | A notice that was fetched from another cell was served until the epoch ended, long after it had expired there. b9a46df0 keeps it for 30 s. | It is only in memory, and the judges read disks. |
+| Older | [A doubt ended without a former candidate](bugs/doubt-ended-without-a-former-candidate.md) that only the returning server remembered. | It takes a moved home, and every other candidate's loss of its list. |
 
 ### Looser, with cause
 
@@ -171,10 +172,11 @@ Every change to an existing test, judge or stand-in was read, and so were most c
 | f01264ac | The watch counts a tail that a disk holds under a later and shorter request. | The product keeps it, on real files too. With that rule taken out of the product, the watch is silent in three histories where its old rule raised `lost`. A storm's custody raises it in all three, and 23 of 24 scripted cases fail. So only a `chaos` run without custody would miss it, until a phone resumed. |
 | 6657b309 | A site may use an epoch again if neither of its folders knows of it. | It has nothing else to go by. With a planted reuse of one that the disk remembers, the watch still says that both served, and efc9bc0a keeps that as a test. |
 | 6657b309 | A site's disk may be listed before it has caught up. | This covers any record that lists only the site's two, and not only its own term. Such a disk cannot lead, so anyone else needs a recovery. With catching up taken out, the first ack is still caught. |
+| 044ac7df | A cell in doubt need not have what only a former candidate holds. | Its phones wait meanwhile, and the watch asks for all of it when the doubt ends. The excuse also holds where a present server remembers that candidate, which only scripts now check. |
 | 44581c47 | A storm spares the last note of a removed cell's copy. | Without any note, a short backup looks like the whole. The manual says that such text may outlast its retention. No storm now tries it. |
 | 4c388592 | After a provider's key is withdrawn, the independent check accepts denials of tokens. | The denial is right, but the excuse lasts for the rest of that run, and covers links with the new key too. Waits are still judged. |
 | 3b5767fe, f0d5ed11 | The assistant's test kills the home without seeing that it leads, and the case of salts reads only the primary's prefill. | A home that was late for the whole first half would make that no failover. A standby's sharing is not checked there. |
-| 0d956bf1, b47b73c2 | Two tests allow a reply to be sent again from its start. | That is the new rule. Each token is still compared at its position. |
+| 0d956bf1, b47b73c2, 893b0c5c | Three tests allow a reply to be sent again from its start. | That is the new rule. Each token is still compared at its position. |
 | aad194d1 | Hypothesis tries the same examples in every run, and timeouts that only catch hangs are longer. | New examples now need `--hypothesis-profile=random`. No promised time changed. |
 
 ### As strict, or stricter
@@ -190,4 +192,6 @@ Every change to an existing test, judge or stand-in was read, and so were most c
 | 44581c47 | Two tests get past the new refusal in their set-up, and assert what they did. |
 | 8e38efe4, f65f624c | The model's judge lost an excuse. A gap in an ack is still a broken promise, under its right name. |
 | 40e05542, e8d4b65b, 2957aeba, baccfaeb, 20d80304, df48f196 | They follow new or removed rules of the product, or narrow a set-up that destroyed another cell's text. |
+| 902bf1b3, 6d69ca3f, de1f92b6 | The watch and the independent check follow a handover's ticket back to the phone's. Only an empty ack ahead of its `Admit` goes unchecked, and whatever a phone of 0.4.0 ignores. |
+| e1b62000 | Its two expected failures are new tests of bugs that were already open. |
 | a65bc83b | The layers now forbid all that the removed contract did. |

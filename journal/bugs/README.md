@@ -225,6 +225,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Misplaced files shortened replies, and outlasted erasures](misplaced-files.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
 | [A short copy of a removed cell can pass for whole after a doubt](short-copy-of-a-removed-cell.md) | fixed | reading the code |
 | [A server that returns with a forgotten epoch brings back expired replies](forgotten-epoch-brings-back-text.md) | fixed | [the storms](../promise-checks.md#storms-on-the-rules-of-050) |
+| [A doubt ended without a former candidate that had the text](doubt-ended-without-a-former-candidate.md) | fixed | [the review of changes to tests](../test-changes.md) |
 | [`drain --erase` could delete the last copy of a removed cell](drain-erased-a-removed-cell.md) | fixed | `chaos` |
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
