@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been ten checks, and [the tenth](#the-tenth-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been eleven checks, and [the eleventh](#the-eleventh-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,40 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
+
+## The eleventh check, of 0.5.0
+
+It ran [the independent check](../tests/independent/README.md) while main moved, and added single cases for the rows that the tenth had skipped.
+
+| Rows | Verdict |
+| --- | --- |
+| P1 | **Broken** at b9a46df0. A planned handover resumed each reply under its old ticket, so a restarted app took its last reply for the answer to a new request. Fixed by 902bf1b3; `app_restarts_in_a_drain` fails before that and passes after. |
+| P2 | **Broken** in runs 107 and 108 by four acks beyond their phones' positions. The one that was read came from such a handover, to a phone that had missed the last acks. Fixed by b47b73c2. |
+| P14 | Held at 0e1edac4, for the library and three kinds of stream, with every server killed or paused |
+| P30 | **Broken** in run 108 by [moves across a split](bugs/move-to-a-cell-that-is-cut-off.md). Held for relays and other moves. |
+| P32 | **Broken** in run 110 for one phone, which [kept repeating its resume](bugs/repeated-resume-loses-its-turn.md) |
+| P44 | Held at 0e1edac4: of 1,200 phones, 1,000 were seated and waited 0.83 s at most, and all others were told when to retry |
+| P48, P51 | Held at 8deea9e5, also at a hub. No marked prompt, reply or credential was in 37 logs, pages and files of etcd. |
+| P69, P70 | Held from 6b1ba53 in run 101, and beside a dead server in run 109 |
+| P71 | Held at 0e1edac4. Eight servers that restarted together served in 2.43 s, and their calls to etcd went from 7 a second to 34 and back. Failovers just after a member's restart took 1.07 s at most. |
+| P73 | Held at 0e1edac4 for the Python client: no plain dial, and text within 0.39 s of a repair. The wires hold bytes back, so TCP's own back-off was left out. |
+
+| Run | Commit | Layout | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101 | 94956821 | `etcd` | 11 | Held | 291,873 | 280 / 159 |
+| 103 | 8deea9e5 | `spares` | 7 | Late across two power cuts 4 s apart, by up to 5.6 s for phones that cannot vouch. The check gives a second fault no more time. | 166,278 | 396 / 259 |
+| 104 | 0e1edac4 | `full-pool` | 7 | **Broken**: P36, 8 waits. Lagged. | 109,368 | 360 / 0 |
+| 105 | 0e1edac4 | `small-hub` | 7 | **Broken**: P31 | 158,565 | 135 / 0 |
+| 106 | 7650decf | `one-core` | 5 | Lagged | 330,907 | 443 / 113 |
+| 107 | 7650decf | `site` | 4 | **Broken**: P2, and P76 by 0.05 s | 101,620 | 139 / 0 |
+| 108 | 7650decf | `network` | 9 | **Broken**: P2 and P30 | 865,525 | 0 / 0 |
+| 109 | b47b73c2 | `spares` | 6 | Held | 183,438 | 366 / 101 |
+| 110 | b9a46df0 | `full-pool` | 6 | **Broken**: P32. Lagged. | 115,727 | 371 / 164 |
+| 113 | 4ea579e2 | `full-pool` | 6 | Lagged | 105,087 | 578 / 156 |
+| 114 | 39a9ea13 | `full` | 6 | Held | 83,528 | 222 / 104 |
+| 115 | a7e220ed | `gateway` | 6 | Held | 174,155 | 0 / 0 |
+| 116 | a7e220ed | `hub-pool` | 6 | Lagged | 140,255 | 465 / 109 |
+| 118* | 4ea579e2 | `wavering-few` | 16 | Lagged | 121,048 | 425 / 217 |
 
 ## The tenth check, of 0.5.0
 
