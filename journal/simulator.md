@@ -95,7 +95,7 @@ whose engines are not deterministic. Each also has a fleet named `restores`, whi
 - **Afterwards,** every cell is whole and back home within 30 s, the checker passes, and expired text leaves every disk.
 
 A failure is `late`, `unsafe`, a `crash`, or one of `TEXT`: `lost`, `early`, `overdue`, `revived`, `erased` or `wrong`. The last lines count those, and the sessions that were excused because no design could have done better.
-A seed takes about 8 s. About a third of seeds overlap their faults, and judge waits only from 7 s after the last repair, or from 12 s if one fault lasts.
+A seed takes about 30 s. About a third of seeds overlap their faults, and judge waits only from 7 s after the last repair, or from 12 s if one fault lasts.
 
 `python benchmarks/random_fleets.py 0 100 out` looks for late tokens instead. Its fleets are small and near their verifiers' limits, with batches of 10 to 300 ms and one fault or none.
 It keeps the scenario and the history of each one that breaks a promise.

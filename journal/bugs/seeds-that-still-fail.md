@@ -4,6 +4,56 @@ State: partly fixed
 
 Found by: `chaos`
 
+## The sweep from 60000000
+
+It was meant to have 5,000 seeds. At about 30 CPU-seconds each, 1,992 had run when this was written, and 34 of them failed.
+They had 116,631 faults of 67 kinds, 43,367 epochs, and 21.8 million acks that were checked against the disks, in 113 simulated hours.
+
+| Commit | 653266a6 | 75827718 | aad194d1 | 244030f3 | 2957aeba | 94956821 | 44efaa81 | 7419d1fe | b47b73c2 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds | 645 | 180 | 225 | 180 | 225 | 180 | 30 | 173 | 154 |
+
+Seeds drew from every kind of fleet: wavering engines, site disks, hubs, notices, changes of model, crowds, and phones that cannot vouch.
+Among the faults were 7,876 power cuts, 3,218 wiped disks, 3,348 rolled back, 3,057 corrupt, 3,272 restored stores, 2,998 erasures and 2,400 cuts of a backhaul.
+
+Every alarm about text was replayed. In none had an acknowledged token been lost, changed or revived. A seed counts as mended only if it passes on its own commit with the fix applied, unless the row says otherwise.
+
+| Seeds, less 60000000 | What the check said | Cause | State |
+| --- | --- | --- | --- |
+| 969, 1238 | A crash | [A collection during an expiry](collector-stops-an-expiry.md) | Mended; shown by a test, and not replayed |
+| 1899, 1932 | `wrong`, `lost` | After a handover, a phone was sent an ack beyond its text. It dropped that and asked again, but Saved allows no such ack. | Mended by b47b73c2 |
+| 939 | A cell stood still | [A lone standby waited](lone-standby-waits-for-its-primary.md). | Mended |
+| 12, 68, 453 | Waits of 26 to 33 s | [A hub was silent while its verifier hung](../hub.md#storms). | Mended; shown by a test, and not replayed |
+| 503, 524, 779, 1184, 1205 | Not home in 30 s | [An idle worker counted on too little](../hub.md#storms). | Mended; 779 was replayed on 653266a6 |
+| 492, 586, 726, 771, 966 | `unsafe`, `lost` | The judge cut a reply at a later request, where a disk keeps the tail. Real files keep it too, in 18 cases of logs and archives. | A false alarm, gone since f01264ac |
+| 858, 1158, 1279 | Two processes served one epoch | A cut-off site had forgotten its own last term, and the first process was dead. | A false alarm, gone since 6657b309 |
+| 959, 1426 | `lost` | A site's own record reached the store before its disk had caught up. That record lists nobody who can take over. | The same |
+| 216, 1106 | Waits of 2.4 and 2.1 s | A return home to a busy hub | Open |
+| 566 | A wait of 2.2 s | A return to a home whose verifier had become slow | Open |
+| 1475, 1606 | Not home in 30 s | Hubs. In 1606 the worker had one rider, and so counted only on its present share. | Open |
+| 1250 | The same | [Notices](notices-keep-a-cell-from-home.md) | Open |
+| 1035 | The same | The home was away for 29 s after a drain, during a change of model. | Open, not traced |
+| 1901, 2026 | No phone of one cell of a hub got a token | In one, all were refused for lack of cache. | Open, not traced further |
+| 389, 1993 | A cell had 14 of 15 notices, and 26 of 28 | | Open, not traced |
+
+The judge excused these, as [no design can do better](../../docs/promises.md#what-no-design-can-promise):
+
+| Sessions | Why |
+| --- | --- |
+| 7,083 | Every disk that held the text was spoiled or given up. |
+| 1,215 | Text outlasted its retention, but no disk that its primary had met saw that time pass. |
+| 105 | An erasure took a session whose primary may not have heard of it. |
+| 89 | A stale copy won, after a restored store and under wrong dates. |
+| 43 | Erased text came back, and nothing within reach remembered the erasure. |
+| 17 | Text outlasted its retention, after use on both sides of a recovery that another followed. |
+
+Single fleets were also run: 606 of `sited` from 62000000 at 4a78f9b5, and at a59de186, 139 of `wavering` from 63000000 and 249 of `restores` from 64000000.
+Only 62001490 failed. The judge had expected a cell in doubt to merge a former site disk that only the missing server remembered. The text came back with that server, and 044ac7df mends the judge.
+
+Seeds were not made cheaper. In a profile of four, no function had over 2.5% of the time by itself, and the servers' own ticks had 44%. An optimised build of Python 3.11 saved 8% on two seeds, with the same checks.
+
+## Earlier sweeps
+
 At 5d965e2, 8 of 1,019 fresh seeds failed. While those were being fixed, 6 of 1,080 seeds from 3000000 failed, on twelve commits from e9e9f17 to d1e6fcb. So did 1 of 150 `first` fleets from 3200000, and seed 3100088.
 At 81bb549, 9 of 2,046 seeds from 5000000 failed. That batch was stopped short of 5,000.
 At 7641a6c, none of 688 seeds from 8100000 failed. That batch was stopped early too.
@@ -13,7 +63,7 @@ Just before a72ac28, 1 of 900 seeds from 10300000 failed.
 From d8f4d26 to 3583cf9, in batches of 500 from 20000000, 6, 4, 1, 2, 2, 2 and 2 seeds failed. The last three batches came after the fixes to doubt.
 A seed's run shifts with every change to the core, so none of those that are open is a test.
 
-## Open
+## Left open by those
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
