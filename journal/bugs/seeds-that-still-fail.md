@@ -24,7 +24,7 @@ Every alarm about text was replayed. In none had an acknowledged token been lost
 | 1899, 1932 | `wrong`, `lost` | After a handover, a phone was sent an ack beyond its text. It dropped that and asked again, but Saved allows no such ack. | Mended by b47b73c2 |
 | 939 | A cell stood still | [A lone standby waited](lone-standby-waits-for-its-primary.md). | Mended |
 | 12, 68, 453 | Waits of 26 to 33 s | [A hub was silent while its verifier hung](../hub.md#storms). | Mended; shown by a test, and not replayed |
-| 503, 524, 779, 1184, 1205 | Not home in 30 s | [An idle worker counted on too little](../hub.md#storms). | Mended; 779 was replayed on 653266a6 |
+| 503, 524, 779, 1184, 1205 | Not home in 30 s | [An idle worker counted on too little](../hub.md#storms). | Mended |
 | 492, 586, 726, 771, 966 | `unsafe`, `lost` | The judge cut a reply at a later request, where a disk keeps the tail. Real files keep it too, in 18 cases of logs and archives. | A false alarm, gone since f01264ac |
 | 858, 1158, 1279 | Two processes served one epoch | A cut-off site had forgotten its own last term, and the first process was dead. | A false alarm, gone since 6657b309 |
 | 959, 1426 | `lost` | A site's own record reached the store before its disk had caught up. That record lists nobody who can take over. | The same |
