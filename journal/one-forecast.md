@@ -73,7 +73,7 @@ A cell lent turns to 11 helpers at most, and to 3 at the median. The busiest ser
 **On real processes, nothing here was measured well.** I ran five fleets at once on 32 cores, three times, with only six load processes each. The load ran up to 0.98 s late at p99, and 144 ms or more in every run of `full-heirs`, all twelve of which broke the 2 s.
 `uneven-line` gave 6,376 to 8,701 tokens/s before its fault, with the load 32 to 95 ms late. Those runs show an overloaded machine, and say nothing of the aims. In one run of `train-arrives`, with the load 10 ms late, admitted sessions were refused three times. That was not traced.
 
-The random fleets were not run again after f9149264.
+[Later runs](even-prices.md) have both real figures and random fleets.
 
 ## What lost
 

@@ -12,6 +12,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
+| [Riders wait over 2 s when two helpers of a nearly full pool are lost at once](two-helpers-lost-at-once.md) | open | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |

@@ -15,7 +15,7 @@ Two cells of 755 riders went to one server of two cores, though another standby 
 ## The fix, and what is left
 
 A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md).
-In [a second run](../metro.md#the-second-run) no wait was late. But one heir admitted no new request in its inherited cell for 17 s, until the hub was back, so that cell was dark. Which test of admission refused them was not recorded.
+In [a second run](../metro.md#the-second-run) no wait was late. But one heir admitted no new request in its inherited cell for 17 s, until the hub was back, so that cell was dark. Such a cell now [thins out](../thinning.md), and names the limit that refuses.
 An overfull cell now admits one rider for every two who leave, and no cell was dark in [the third run](../metro.md#the-third-run) or with [270 stations](../metro.md#all-270-stations). The third had 440 waits of up to 2.49 s, on heirs whose hosts withheld 30% of their CPU.
 A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s, and [on one real core](../cpu-in-admission.md#an-heir-that-is-short-of-cpu).
 Heirs are now [kept apart and out of each other's cells](../heirs-under-load.md). With every server nearly out of CPU, the simulator still gave a wait of 2.04 s and a resume of 5.1 s.

@@ -71,7 +71,7 @@ That run showed a fourth cause, in the first 3 s after the failover, when 37 of 
 With caches, two more faults made a helper's riders or guests late: [whole loans, and bids that never fell due](../one-forecast.md#faults-that-the-rewrite-found).
 The 3.8 s at 6b1ba53 never came again, so it is not shown that it had one of these causes.
 
-**Ten quiet runs are still owed.** The last two changes were run only in the simulator, and on [an overloaded machine](../one-forecast.md#what-each-step-gave).
+[Ten runs on 16 cores](../even-prices.md#on-real-processes) then had no wait over 1.68 s. One on six cores of a busy machine had waits of 3.7 s, and that is what is left.
 
 The tests are `test_a_dead_servers_riders_get_the_rate_of_its_neighbours_own` and the two after it, in `tests/sim/test_full_heirs.py`.
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from pool.snapshots import SPEED, snapshot, verifier
 
 from draftcell.pool.plan import make_plan
+from draftcell.pool.risks import Risk
 from draftcell.pool.snapshot import NOWHERE
 from draftcell.protocol.lending import Rank, Speed
 
@@ -189,3 +190,10 @@ def test_a_plan_changes_nothing_in_its_snapshot():
     before, plan = deepcopy(vars(pool)), make_plan(pool)
     assert plan.moves
     np.testing.assert_equal(vars(pool), before)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-helpers-lost-at-once.md")
+def test_the_copies_allow_for_two_helpers_to_be_lost_at_once():
+    pool = snapshot([BUSY, *[QUIET] * 5], [160] * 20, host=[1, 2] * 10)
+    plan = make_plan(pool)
+    assert plan.orders or Risk(pool, pool.host > 0, ~np.isin(pool.rows, [1, 2]), plan.lost[1].most_s).fits

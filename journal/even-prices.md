@@ -1,0 +1,97 @@
+# What a hosted session loses, and how much came back
+
+## The problem
+
+`uneven-line` gave 9,893 tokens/s before its fault, against an aim of at least 9,900 and a hope of 10,400. On new seeds its slowest 5% also fell to 3.8 tokens/s in the simulator, against an aim of 5.
+
+## Where the rest goes
+
+These are simulated, on seed 501 from 22 to 40 s.
+
+| | Tokens/s | Drafted tokens a turn |
+| --- | --- | --- |
+| The same 960 riders, spread evenly, so that nothing is lent | 10,540 | 2.30 |
+| Uneven, with no copies at all, which is unsafe | 10,224 | 1.90 |
+| Uneven | 10,069 | 1.89 |
+
+So copies cost 1.5% and loans 3%, and 10,400 would need both to be nearly free. A lent turn takes about 70 ms from its picking to its verdict, against 42 ms at home, and first waits for others to share its loan.
+I then logged each cell's prices and floor, which showed three faults (96456a5d).
+
+1. **Hosted phones stopped sending while they waited.** Plans assumed that any of the cell's batches could take a session, as with offers. But each has one host.
+2. **A crowded cell planned with too low a price.** It learnt the helper's price only as it bought, which is when that had dipped. It now learns the median winning bid.
+3. **A borrowing cell's floor pulled itself down,** from 6 to 2.5 in ten seconds. The floor followed the slots that the cell won, and a lower floor wins fewer. It now follows the pool's slots for each session.
+
+A helper's loss leaves some slack, which the wait for a due turn shares with prefill. Turns mostly come well before they are due, so the wait's part fell from 0.41 to 0.33 s, and fewer texts need copies.
+
+## What each change gave
+
+Each entry is the mean over the seeds, for 16 s. Single runs differ by about 0.4%, so the smaller gains are within the noise. The options that lost were edits of one line, and were not committed.
+
+| Seeds 502 and 503 | Tokens/s | Slowest 5% |
+| --- | --- | --- |
+| Before | 9,993 | 4.4; 4.9 |
+| **Top-ups** | 10,039 | 4.3; 4.9 |
+| With top-ups for twice as long; or a longer queue in the plans | 10,018; 10,039 | |
+| With a loan counting for half, or a quarter, in placing | 10,024; 10,052 | |
+| With loans of half the size, so 416 a second for 232 | 10,032 | |
+| With 0.7 winners a slot | 10,040 | 3.4; 3.4 |
+| **With the median bid** | 10,089 | 5.3; 4.6 |
+
+| Seeds 504 to 506 | Tokens/s | Slowest 5%, at worst | Verifiers' time on copies |
+| --- | --- | --- | --- |
+| **Those two, and the pool's floor** | 10,095 | 5.3 | 1.5% |
+| And fewer turns go along with a due one | 10,090 | 5.3 | 1.6% |
+| And turns are due after 0.30 s | 10,191 | 5.4 | 0.4% |
+| And a verdict sends the next loan at once | 10,186 | 5.4 | 0.7% |
+
+With turns due after 0.27 s, the longest wait of `helper-lost` rose from 1.57 s to between 1.67 and 1.74 s. So I stopped at 0.33 s.
+I had expected the gathering of loans to be the main loss. Sending each at once took 928 loans a second, and gained 0.1%.
+
+## On real processes
+
+Two fleets ran side by side, each on 16 AMD EPYC cores, at 7f45ad46. Every promise held, and the load ran at most 2 ms late at p99. 6b1ba53 ran beside each run, up to the fault.
+
+| `uneven-line` | Tokens/s before the fault | Slowest 5% | Refusals | First token at p99 |
+| --- | --- | --- | --- | --- |
+| 6b1ba53 | 8,651; 8,699; 8,701 | 1.2; 1.2; 1.3 | 3,234; 3,187; 2,771 | 27; 27; 24 s |
+| Now | 9,970; 9,961; 10,000 | 5.5 before the fault, and 5.3 in all | None | 0.88; 0.88; 0.85 s |
+
+An earlier form, with no earlier turns, gave 9,900 and 4.7 in all, beside an overloaded fleet.
+
+| The longest wait that is allowed 2 s | |
+| --- | --- |
+| `full-heirs`, in ten runs: three at 7f45ad46 and seven at 044ac7df | 1.54 to 1.68 s |
+| `helper-lost`, once each in that earlier form, at b47b73c2 and at 044ac7df | 1.62; 1.58; 1.60 s |
+| `crowd-asks`, `slow-verifier`, `train-arrives` and `train-moves`, in the first two | 1.31 to 1.36 s |
+
+The runs at b47b73c2 had six cores of a busy machine. `full-heirs` was late there, by up to 3.7 s, with its load 137 ms late.
+
+**`network` has had no clean run.** On 16 cores it was overloaded, gave 4,962 tokens/s before its faults, and had waits of 5.4 s. On 32, the host withheld about a fifth of the CPU that it wanted, and the load ran 0.58 s late.
+It then gave 12,826 before its faults and 18,965 in all, with waits of 9.9 s.
+
+## Random fleets
+
+They showed four holes in the rules.
+
+| Found by | The hole | Now |
+| --- | --- | --- |
+| Uneven seed 9100096: waits of 2.8 s | A rush was admitted on a helper without asking whether that helper's loss would fit. Nor did that loss count the turns that the others would inherit. | Both count (4359b502) |
+| Writing that test | A strong helper's text was "too little to matter" by its own rate of prefill | By the others' rate |
+| That test again | Its replies then outran their copies, to 1.47 times the bound | They have only due turns there, and stay within 1.1 (7f45ad46) |
+| Uneven seed 9100068: a dark cell | A slow station seated only what its own verifier could, beside idle helpers | Hosted sessions do not count while the pool is under half full |
+
+On 60 uneven fleets, the first and last of those took refusals from 6,781 to 1,566, and goodput from 33,036 to 33,321.
+
+After that, 300 plain fleets from seed 9500000 kept every promise, at 7f45ad46. Of 485 uneven ones from 9700000, at b47b73c2, three did not:
+
+- 9700015 had a dark cell, since [no reply ended](thinning.md#what-is-left) in a slow station's few seats.
+- 9700065 had a wait of 2.06 s in a return home, on a slow helper. It holds since the forecast of a move counts that helper's batches (ced7432e).
+- 9700143 had one of 2.05 s, when [two helpers were lost at once](bugs/two-helpers-lost-at-once.md).
+
+The first 150 plain ones gave 49,869 tokens/s and 39,392 refusals, against 49,972 and 43,101 at 6b1ba53. The worst lost 25%, 23% and 21% (seeds 9500032, 9500038 and 9500060), and each has three servers.
+9500038 lost all of that since cdcd70e2, about half of it with 4359b502. 9500060 had lost it before.
+
+## Size
+
+`pool/`, `engine/lending/`, `cell/handover/` and `engine/limits.py` have 3,092 lines and 59 constants, against 2,885 and 61 at 6b1ba53. The aim was fewer of both.
+The largest part that could go is offers, which [are worth 14% with no caches](one-forecast.md#what-lost).
