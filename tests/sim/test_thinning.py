@@ -59,3 +59,24 @@ def test_a_verifier_that_is_too_slow_for_any_failover_serves_one_rider_at_a_time
     sim.run_for(50)
     turns = [row["phone"] for row in events(sim, "ack") if row["tokens"]]
     assert len(set(turns)) == 3 and turns == sorted(turns, key=turns.index)
+
+
+def test_a_small_cell_that_its_neighbours_failover_has_no_time_for_replaces_a_lone_leaver(monkeypatch):
+    staying, brief = {"count": 5, "reply_tokens": 3000}, {"count": 1, "reply_tokens": 10}
+    sim = fleet(CACHED, staying, brief)
+    sim.run_for(3)
+    monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
+    sim.run_for(1)
+    for _ in range(3):
+        sim.run_for(7)
+        assert 1 <= admitted(sim, sim.now_s - 7) <= 2
+    sim.conclude()
+
+
+def test_a_cell_that_its_neighbours_failover_has_no_time_for_admits_nobody_while_nobody_leaves(monkeypatch):
+    staying = {"count": 5, "reply_tokens": 3000}
+    sim = fleet(CACHED, staying, staying | {"join_s": [4, 5]})
+    sim.run_for(3)
+    monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
+    sim.run_for(13)
+    assert events(sim, "refuse") and not admitted(sim, 4)

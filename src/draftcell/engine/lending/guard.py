@@ -19,7 +19,7 @@ from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
 from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Rank
-from draftcell.protocol.limits import PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
+from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.phone import Request
 
 
@@ -47,6 +47,8 @@ class Guard:
         self._reviewed_at = self._resuming_until = self._restarting_until = -inf
         self._open_at = inf  # when the forecast last had time for one more session
         self._thinning = Thinning()
+        self._admitted_at, self._had = inf, 0  # the latest admission, and the most sessions that it has lately had
+        self._starved = False  # none has been admitted for long, so one may have the turn of one who has left
 
     @property
     def recovery_s(self) -> float:
@@ -63,6 +65,8 @@ class Guard:
 
     def shut(self, now: float, more: int = 0) -> bool:
         """New sessions wait for the forecast to fit for as long as a seat is kept. After that the cell thins out."""
+        if self._starved and len(self._placement.texts) + more <= self._admitted() + 1:
+            return False
         return now > self._open_at + SEAT_KEPT_S and self._thinning.places(len(self._placement.texts)) < more
 
     def tick(self, now: float, elapsed_s: float) -> None:
@@ -115,7 +119,7 @@ class Guard:
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
         cold = survey.cold(seat, text, plan.failover.heirs)
         replaces = self._replaces(cold, now)
-        if not replaces and ((at_home and not self._has_turn(plan)) or cold >= self._refused):
+        if not replaces and ((at_home and not (self._starved or self._has_turn(plan))) or cold >= self._refused):
             return False
         if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s and not replaces:
             self._refused = cold
@@ -134,6 +138,7 @@ class Guard:
         budget.started = self._started = budget.started + at_home
         plan.lost |= lost
         self._thinning.admitted()
+        self._admitted_at, self._had, self._starved = now, min(self._had, len(placement.texts)), False
         return True
 
     def _admitted(self) -> int:
@@ -235,9 +240,12 @@ class Guard:
         self._started = budget.started
         self._most_started = budget.started + (0 if pool.urgent[HOME] > MOVE_S * pool.rates[HOME] else turns)
         has_turn = self._has_turn(plan) or any(map(placement.quicker, placement.invited))
-        if (has_turn and plan.failover.admitting(0).fits) or self._open_at == inf:
+        fits, admitted = plan.failover.admitting(0).fits, self._admitted()
+        if (has_turn and fits) or self._open_at == inf:
             self._open_at = now
-        self._thinning.note(self._admitted(), self._open_at < now)
+        self._thinning.note(admitted, self._open_at < now)
+        self._admitted_at, self._had = min(self._admitted_at, now), max(self._had, admitted)
+        self._starved = fits and admitted < self._had and now > self._admitted_at + PROMISED_RESUME_S
         text = int(pool.whole[pool.admitted].sum())
         if not text or (plan.failover.heirs.any() and text <= self._room) or self.inheritable_at == inf:
             self.inheritable_at = now
