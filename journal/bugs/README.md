@@ -231,4 +231,5 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [`drain --erase` could delete the last copy of a removed cell](drain-erased-a-removed-cell.md) | fixed | `chaos` |
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
+| [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | fixed | killing a hub on real processes |
 | [A phone with no drafter lost its request if it moved before admission](notice-is-unknown-after-a-move.md) | fixed | [designing notices](../notices.md#phones-fetch-it) |
