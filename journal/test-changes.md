@@ -193,5 +193,5 @@ Every change to an existing test, judge or stand-in was read, and so were most c
 | 8e38efe4, f65f624c | The model's judge lost an excuse. A gap in an ack is still a broken promise, under its right name. |
 | 40e05542, e8d4b65b, 2957aeba, baccfaeb, 20d80304, df48f196 | They follow new or removed rules of the product, or narrow a set-up that destroyed another cell's text. |
 | 902bf1b3, 6d69ca3f, de1f92b6 | The watch and the independent check follow a handover's ticket back to the phone's. Only an empty ack ahead of its `Admit` goes unchecked, and whatever a phone of 0.4.0 ignores. |
-| e1b62000 | Its two expected failures are new tests of bugs that were already open. |
+| e1b62000, 95e4aca1, 7580b1ed | Their four expected failures are new tests of listed issues. No passing test became one. |
 | a65bc83b | The layers now forbid all that the removed contract did. |
