@@ -68,6 +68,7 @@ The runs at b47b73c2 had six cores of a busy machine. `full-heirs` was late ther
 
 **`network` has had no clean run.** On 16 cores it was overloaded, gave 4,962 tokens/s before its faults, and had waits of 5.4 s. On 32, the host withheld about a fifth of the CPU that it wanted, and the load ran 0.58 s late.
 It then gave 12,826 before its faults and 18,965 in all, with waits of 9.9 s.
+Simulated at ed166b1c, it gave 22,189 from 24 to 36 s, with no refusals and 406 loans a second. So the aims of 22,400 and of a fifth of a core are not shown.
 
 ## Random fleets
 
@@ -82,9 +83,9 @@ They showed four holes in the rules.
 
 On 60 uneven fleets, the first and last of those took refusals from 6,781 to 1,566, and goodput from 33,036 to 33,321.
 
-After that, 300 plain fleets from seed 9500000 kept every promise, at 7f45ad46. Of 485 uneven ones from 9700000, at b47b73c2, three did not:
+After that, 300 plain fleets from seed 9500000 kept every promise, at 7f45ad46. Of 712 uneven ones from 9700000, at b47b73c2, four did not:
 
-- 9700015 had a dark cell, since [no reply ended](thinning.md#what-is-left) in a slow station's few seats.
+- 9700015 and 9700638 had dark cells, since [no reply ended](thinning.md#what-is-left) in a full cell for 15 s.
 - 9700065 had a wait of 2.06 s in a return home, on a slow helper. It holds since the forecast of a move counts that helper's batches (ced7432e).
 - 9700143 had one of 2.05 s, when [two helpers were lost at once](bugs/two-helpers-lost-at-once.md).
 
