@@ -8,8 +8,10 @@
 | --- | --- | --- |
 | `strong-station` | 28,000 tokens/s | 22,000 to 24,200, from 19,400 |
 | `hub`, all of the server's processes | 40 µs a token | 63, in one shortened run at 8deea9e5 |
-| `rush-hour`, likewise | 25 µs a token | About 60 |
+| `rush-hour`, likewise | 25 µs a token | About 60, on a busy machine |
 | `network`'s busiest server | 20% of a core | 39%, in one run with no faults and with timers in its stages |
+
+No full-length runs alternated with 0.4.0, and `rush-hour` was not timed on a quiet machine. Only the bench's own checker judged these runs, and it found every promise kept.
 
 ## How it was measured
 
