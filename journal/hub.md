@@ -113,7 +113,7 @@ An eighth-size simulation gave 7,848 tokens/s and 767 refusals with bids, and 8,
 A next try should admit by the share of its sessions, and keep helpers' prices out of the one that a worker names. `hub-lost` has not run on real processes since the revert.
 
 I had expected more from a shorter queue of slices. But a quarter-size `hub` gave 19,428 tokens/s with rounds of three batches, 19,496 with two and 18,792 with one, and a lone cell with the same slots a phone gave as much as 19,600.
-So the rota costs 1%, and calling workers just in time was not built. The rest of the way to the ceiling is the controller's.
+So the rota cost 1%, which [invitations](#where-the-rest-of-the-ceiling-goes) later won back.
 
 ## Heirs
 
@@ -130,13 +130,13 @@ The first few hundred seeds found no wrong or lost text. Four were late. In two,
 Seeds 319 and 338 waited 2.5 and 2.4 s on a verifier that had slowed to 600 ms a batch. They pass since the heirs changed, and were not traced. Looking for them showed that simulated workers began before their verifier was measured, which real ones never do.
 With that mended, workers on batches of 600 to 750 ms kept the 2 s in eight small hubs, but waited 1.4 to 2.0 s where one process waited 1.0 to 1.3. A slice that misses a batch waits for a whole one more.
 
-A sweep from seed 60000000 found two more faults, which made up five of its first seven late runs:
+A sweep from seed 60000000 found two more faults:
 
 - **Workers began only once the verifier was measured.** If it hung at the start, the whole server stayed silent, and its cells were in doubt for as long (seeds 60000012 and 60000068, waits of 26 and 33 s). Workers now begin at once and serve no phone until then, as one process does.
 - **A cell did not get home in 30 s.** The idle worker counted on a thirteenth of the verifier, 26 tokens a second, and a sixth of the cache. By that forecast even the copies' lag of two tokens a reply was too much for a move.
   It now counts on the part that the cell would have. Without lending, the cell also claims room there for all of its text, since a claim in proportion to the room on offer could never enlarge that room. Seeds 50000121, 60000503, 60000524 and 60000779 pass with these two changes on the source of 653266a6.
 
-## The latest runs
+## Shortened runs
 
 Each ran once on 32 quiet virtual cores. `hub` was cut to 35 s, so its goodput is over 10 s, and the bench's own checker found every promise kept. The crowd ran 7 to 32 ms late at p99.
 
@@ -148,13 +148,95 @@ Each ran once on 32 quiet virtual cores. `hub` was cut to 35 s, so its goodput i
 
 The verifier of `hub` never idled, so the aim of 78,500 needs better drafts. That of `hub-lost` was busy for 54% of the run, which includes its 8 s of death, with half a drafted token in a turn. Its four workers took 70% of a core each.
 
+## Where the rest of the ceiling goes
+
+`hub` gave 72,900 of a ceiling of 87,300. The first three rows below come from the ceiling's linear program, with one more constraint each. The others are from the simulator, for one cell of 250 phones with a hub's slots and uplink for each.
+
+| Cost | Part of the goodput |
+| --- | --- |
+| A longest wait of 0.8 s, and not 2 s | 0.9%, and nothing once the floor is 5 |
+| A floor of 5 tokens/s; of 6 | 3.7%; 5.7% |
+| Each 20 ms between a draft and its ack | 1.8% |
+| Uploading on the floor share | 2.7% |
+| The ends of replies | 0.2% |
+| Riders who take turns at the seats, and are measured afresh each time | 2.9% |
+
+**Returning riders.** I had blamed the gap between the simulator and real processes on delays alone. But counters showed 979 seats in a cell of 1,000 phones. One seat in fifty is kept for riders who move, so the others take turns, and my small simulations had never been full.
+A rider who gave up its seat for a second came back as a stranger, and had bare turns and a probe until two plans had passed. The quickest riders end the most replies, so they lost the most.
+A phone that is back within 30 s now gets its old seat, with its estimates and its plan (3cbaba5d).
+
+| Simulated | That small cell, full | `overload` |
+| --- | --- | --- |
+| Nothing kept | 2,397 | 6,639 |
+| The agreement alone | 2,402 | |
+| **Everything** | **2,467** | **6,940** |
+
+`rush-hour`, `assistant`, `token-cost` and `fast-verifier` did not change by a token.
+
+**Invitations.** A worker sent its next slice before the last was answered, so each spent a whole round in the owner's queue. The owner now tells it when that slice is wanted (baccfaeb).
+In an eighth-size simulation a turn fell from 31 ms to 14, and goodput rose from 9,501 to 9,601. An uneven hub stayed at 13,650, and a quarter of `hub-lost`'s larger server gained 0.7%.
+On real processes the verifier then idled for 7% of a run in which the host withheld 6% of the CPU, and a third of a batch was left waiting. A millisecond of margin costs 0.09%, and a millisecond's lateness a tenth of a batch.
+So the margin grows until only one batch in a hundred is late or short (0e1edac4). On a quiet host a turn then took 26 to 31 ms, where it had taken 35, so real processes keep less than half of the simulated gain.
+
+These are real runs of 26 s, judged over their last 8, one each, in which the verifier never idled. The two changes were not timed apart there.
+
+| | Tokens/s |
+| --- | --- |
+| Before | 72,793 |
+| **With both** | **74,557** |
+| And a parent that spins and never sleeps, for 0.4 more of a core | 74,620 |
+| And the lab held to 18 cores, with the servers on the other 14 | 74,588 |
+| And 12 crowd processes, and not 16 | 74,881 |
+
+**What gained nothing,** in that small cell: longer top-ups, a pace of 1.1 s, a steeper or gentler climb of bids that fall due, no optimism about agreement, and a longer credit against the floor. All were within 0.5%.
+Bare turns for phones that draft too slowly for the floor (336f6bdd) raised the slowest 5% from 5.3 to 5.6 and cost 1.4%. With the floor lowered to win that back, they got 5.0.
+Running the lab under `nice` made its phones 9 ms late on a busy host, and not 2.
+
+## Why `hub-lost` has short drafts
+
+I had thought that its verifier idled. That figure included its death: before the fault it is 94% to 98% busy, and the other strong one 80% to 90%. Three turns in four have no draft.
+
+Its phones cannot draft for so many slots. A drafter has about four turns a second, and the other slots go to fillers, at one token each. So goodput follows the delay of a turn, and that follows the workers' CPU.
+At 7,000 turns a second a worker is 70% busy, in steps of a whole slice. A save then takes 30 to 40 ms, though a disk answers in 4 to 10. A turn takes about 45 ms at home, and more when lent.
+The simulator charges for none of that, and gave 66,700. So the goal of 65,000 needs turns that are nearly free.
+
+| Real runs of 26 s, one each | Tokens/s | Beside a control of |
+| --- | --- | --- |
+| Invitations | 54,692 | 54,769, on another machine |
+| No price on drafts' messages, and the lab under `nice` | 55,270 | 54,692 |
+| No fillers, on a host that withheld 8% | 42,098 | 54,692 |
+| Small loans count for less in a turn's time (55f143c5, reverted) | 55,475 | None |
+| That, with rounds of two batches; of one | 56,440; 57,403 | 55,475 |
+| That change and no price on messages, after the pool had changed; with rounds of two | 53,678; 53,641 | 53,391 |
+
+Rounds of one batch had earlier given 52,967 against 54,769, on a busier host, and cost a tenth more CPU. No gain came twice, so none of these was kept.
+
+## At full length
+
+`benchmarks/hub.py` ran on 32 virtual cores, with the default crowd. Rows with a star ran at 9dd3f2a0, and the others at ed166b1c. Each starred run but the first began while the last one's history was being merged and checked, which may have delayed it.
+
+| Scenario | Tokens/s | Slowest 5% | Longest wait | µs a token | MB | Phones; shapers late at p99 | CPU withheld | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hub`* | 74,465 | 5.3 | 0.86 s | 58 | 1,279 | 6; 15 ms | 0.7% | Held |
+| `hub`* | 68,426 | 4.6 | 1.72 s | 68 | 1,291 | 47; 91 ms | 1.9% | Held |
+| `hub` | 73,899 | 5.2 | 0.89 s | 64 | 1,279 | 6; 20 ms | 1.3% | Held |
+| `hub --secure`* | 69,857 | 4.9 | 1.15 s | 72 | 1,586 | 58; 73 ms | 1.6% | Held |
+| `hub --secure`* | 72,467 | 5.1 | 1.26 s | 64 | 1,583 | 81; 37 ms | 0.5% | Held |
+| `hub --secure` | 72,917 | 5.2 | 0.95 s | 69 | 1,588 | 32; 30 ms | 0.2% | Held |
+| Two cores* | 38,387 | 1.3 | 2.53 s | 52 | 632 | 3; 28 ms | 1.1% | **3,104 violations of Fair** |
+| Two cores | 21,568 | 0.5 | 1.72 s | 92 | 599 | 2; 9 ms | 2.4% | **Failed a second checker**, whose reason was not kept. The bench's own named no broken promise. |
+| Two cores | 32,449 | 2.4 | 1.72 s | 61 | 604 | 1; 9 ms | 0.2% | Held |
+| `hub-lost`*, before its fault | 54,292 | 3.2 | 1.54 s | 71 | 809 | 6; 15 ms | 0.8% | **An ordinary station was dark for 16.9 s.** Resumes took 2.77 s. |
+| `hub-lost`, before its fault | 53,879 | 3.1 | 1.66 s | 75 | 800 | 4; 18 ms | 0.1% | Held. Resumes took 3.17 s. |
+
+CPU and memory are the first server's, and tokens are the whole fleet's. Cells moved five times in each failed run on two cores, so standbys gave part of those tokens.
+The slowest 5% of `hub-lost` cover its fault too, and both runs predate the fix for dark cells (78678fd8).
 ## What is still short
 
-- **`hub-lost`,** shortened, gave 53,301 and 52,778 tokens/s before its fault, against a goal of 65,000. Every rider resumed, within 3.1 and 2.4 s. Simulated, it gives 66,700 with workers and 74,100 in one process.
-  Its riders have a turn each 120 ms, so a 30 ms slice probably costs them more than the hub's.
-- **A tiny cache** still [costs workers a tenth or more](bugs/workers-with-long-prompts.md).
-- **Two cores** have [no slack in a very quick rush](cpu-in-admission.md#on-real-processes).
-- **An identity provider's tokens** have not been measured on a full hub. Those of `--secure` come from the fleet's secret. **`strong-station`** is one cell, whose process fills its core.
-- **CPU** is 60 µs a token, against a goal of 40. No work was done on the cost of a turn.
+- **`hub`** meets its goal only on a quiet host. A batch lasts 10 ms and only one may be queued, so any longer stall of the parent idles the verifier. With 12% and 26% of the CPU withheld, it was 89% and 67% busy.
+- **`hub-lost`** is a sixth short of its goal, and **CPU** is about 60 µs a token, against 40.
+- **A tiny cache** still [costs workers a tenth or more](bugs/workers-with-long-prompts.md), and **two cores** [can be late](bugs/hub-on-two-cores.md).
+- **Slices** follow sessions, and not bids.
+- **The crowd** still takes [14 cores](phones-cpu.md#a-hubs-crowd).
+- **An identity provider's tokens** have not been measured on a full hub. Those of `--secure` come from the fleet's secret.
 - **A plug-in's tokenizer** does not read ahead on a standby with workers, so its inherited replies wait for their counts.
-- The bench's disk and clock faults do not reach workers.

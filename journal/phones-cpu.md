@@ -30,3 +30,17 @@ a second drafter interface in the client.
 
 One process runs the 800 phones of `rush-hour` on 60% to 70% of a core. Of that, 19% is sending on sockets, two drafts for each
 ack, and about 24% is the stand-in's own hashing and bookkeeping. The interpreter was built without profile-guided optimisation.
+
+## A hub's crowd
+
+For `hub`, the phones took 9.3 cores and their shapers 4.3, or 530 µs a turn. A turn has about eight drafted tokens, each with a timer and two hashes, besides its messages and heartbeats.
+`perf` put 73% of a phones' process in the interpreter and 10% in the kernel, and 53% and 32% of a shaper. No function had over a tenth.
+
+| Tried | Phones; shapers, in cores |
+| --- | --- |
+| Fewer calls for each token, ack, tick and message, with the same simulated results (e083dcdd, kept) | 9.6; 4.4, on another machine and with drafts an eighth longer. The one run of the old code beside it lost a quarter of its CPU to the host, so no gain was shown. |
+| 12 processes, and not 16 | 8.7; 4.3. Not kept, since `hub-lost` needs 10.6. |
+| Slots of 1.5 ms | 8.4; 3.9, beside 8.5; 4.0 for a tenth fewer turns. Not kept, since it delays every message. |
+| Huge pages, through `malloc` | 9.3; 4.3 |
+
+A shaper in C could save at most two thirds of its 4.3 cores, but the simulator would then need a second copy of its rules. It was not built.

@@ -19,7 +19,7 @@ Admission opens again in each lull, so one worker grew until a round of its turn
 
 ## The fix, and what is left
 
-[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. That page has the runs. The whole scenario keeps every promise on two cores, but a rush of 6 s leaves no slack, and was late on one core.
+[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. That page has the runs. On two cores the whole scenario [failed two of three runs](../hub.md#at-full-length), both with five moves, and one with waits of 2.53 s. They were not traced. A rush of 6 s leaves no slack, and was late on one core.
 
 ## The test
 
