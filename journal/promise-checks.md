@@ -14,36 +14,63 @@ A row is judged only by what that check's runs showed. So "held" does not close 
 ## The eleventh check, of 0.5.0
 
 It ran [the independent check](../tests/independent/README.md) while main moved, and added single cases for the rows that the tenth had skipped.
+Runs 124 to 128 have the source of 78678fd8. Runs 121 to 123, and all that ran at ed166b1c, lack only that commit, a change to admission. None of those had a wrong, changed, lost, revived or leaked token.
+Two faults of text came with a new kind of handover, and were mended within the hour.
 
 | Rows | Verdict |
 | --- | --- |
 | P1 | **Broken** at b9a46df0. A planned handover resumed each reply under its old ticket, so a restarted app took its last reply for the answer to a new request. Fixed by 902bf1b3; `app_restarts_in_a_drain` fails before that and passes after. |
 | P2 | **Broken** in runs 107 and 108 by four acks beyond their phones' positions. The one that was read came from such a handover, to a phone that had missed the last acks. Fixed by b47b73c2. |
-| P14 | Held at 0e1edac4, for the library and three kinds of stream, with every server killed or paused |
+| P1 to P12, P16 to P18, P20 to P25, P27 to P29, P33 to P35, P37, P39 to P43, P46, P53, P54, P61, P62, P64, P81 | Held under load in runs 121 to 128. Run 118 had an engine that wavered 11,889 times, through drains and returns home. |
+| P55 to P57, P66 to P68 | Held in two storms from ed166b1c on, one at a hub, with 38,022 checks of a session against the read-back. Erasure and expiry also held under load, in runs 122, 123 and 128. |
+| P79, P80 | Held at ed166b1c. A paused primary and a removed cell were tried at 39a9ea13. |
+| P13, P19, P45, P47, P49, P50, P52, P58, P59, P82 | Held in single cases at 39a9ea13 |
+| P83, and new rules of admission | Held at ed166b1c. The first of the staff borrowed a seat within a second. Lone riders were served with batches of 1.5 s. An overfull cell let newcomers in while it thinned out. A notice's mark worked at the next station. |
+| P14 | Held at ed166b1c, for the library and three kinds of stream, with every server killed or paused |
 | P30 | **Broken** in run 108 by [moves across a split](bugs/move-to-a-cell-that-is-cut-off.md). Held for relays and other moves. |
-| P32 | **Broken** in run 110 for one phone, which [kept repeating its resume](bugs/repeated-resume-loses-its-turn.md) |
-| P44 | Held at 0e1edac4: of 1,200 phones, 1,000 were seated and waited 0.83 s at most, and all others were told when to retry |
-| P48, P51 | Held at 8deea9e5, also at a hub. No marked prompt, reply or credential was in 37 logs, pages and files of etcd. |
-| P69, P70 | Held from 6b1ba53 in run 101, and beside a dead server in run 109 |
+| P31 | **Broken** with [cold caches](bugs/cold-caches-after-a-power-cut.md): 0.26 s late in run 122 with no lag, and 1.36 s in run 125 against 0.51 s. Held without caches in runs 121, 123 and 126. |
+| P76 | Held for text, and for a cut. **Broken** when the site restarts during one, with its cache cold: three phones were up to 1.01 s late in run 127, with no lag. |
+| P36 | **Broken** in run 125 by two waits at [a return home in a full pool](bugs/planned-moves-over-budget.md). The one of 2.40 s was of a phone that resumed on six links at once; the one of 2.03 s was not traced. Held in runs 113 to 116, 122 and 124. |
+| P32 | **Broken** in run 110 for one phone, which [kept repeating its resume](bugs/repeated-resume-loses-its-turn.md). Otherwise held. |
+| P63, P65 | Held in runs 117 and 106. The second had 990 phones on one core. |
+| P44 | Held at 78678fd8: of 1,200 phones, 1,000 were seated and waited 0.84 s at most, and all others were told when to retry |
+| P48, P51 | Held at ed166b1c, also at a hub. No marked prompt, reply or credential was in 37 logs, pages and files of etcd. |
+| P26, P69, P70 | Held from 6b1ba53 in run 101, and beside a dead server in run 109 |
 | P71 | Held at 0e1edac4. Eight servers that restarted together served in 2.43 s, and their calls to etcd went from 7 a second to 34 and back. Failovers just after a member's restart took 1.07 s at most. |
-| P73 | Held at 0e1edac4 for the Python client: no plain dial, and text within 0.39 s of a repair. The wires hold bytes back, so TCP's own back-off was left out. |
+| P73 | Held at 0e1edac4 for the Python client: no plain dial, and text within 0.39 s of a repair. The wires hold bytes back, so TCP's own back-off was left out. It held again at ed166b1c. |
+| P75 | Held in run 115, whose 147 streams put the product's own client through handovers |
+| P15, P38, P60, P72, P74, P77, P78 | Not checked. Nor were stop strings, clock jumps, unsynced writes, a hung verifier, a restored etcd on the last source, the JavaScript client or a large fleet. |
+
+The columns and marks are as in the tenth check, but runs had six cores. Until run 104 a test suite shared them. Every run ends with a power cut.
 
 | Run | Commit | Layout | Faults | Result | Tokens | Late, ms |
 | --- | --- | --- | --- | --- | --- | --- |
 | 101 | 94956821 | `etcd` | 11 | Held | 291,873 | 280 / 159 |
-| 103 | 8deea9e5 | `spares` | 7 | Late across two power cuts 4 s apart, by up to 5.6 s for phones that cannot vouch. The check gives a second fault no more time. | 166,278 | 396 / 259 |
+| 103 | 8deea9e5 | `spares` | 7 | Late across two power cuts 4 s apart, by up to 10.2 s. The second left the cell in doubt, and the check gives a second fault no more time. | 166,278 | 396 / 259 |
 | 104 | 0e1edac4 | `full-pool` | 7 | **Broken**: P36, 8 waits. Lagged. | 109,368 | 360 / 0 |
-| 105 | 0e1edac4 | `small-hub` | 7 | **Broken**: P31 | 158,565 | 135 / 0 |
+| 105 | 0e1edac4 | `small-hub` | 7 | **Broken**: P31, by 0.15 s against 0.14 s | 158,565 | 135 / 0 |
 | 106 | 7650decf | `one-core` | 5 | Lagged | 330,907 | 443 / 113 |
 | 107 | 7650decf | `site` | 4 | **Broken**: P2, and P76 by 0.05 s | 101,620 | 139 / 0 |
 | 108 | 7650decf | `network` | 9 | **Broken**: P2 and P30 | 865,525 | 0 / 0 |
 | 109 | b47b73c2 | `spares` | 6 | Held | 183,438 | 366 / 101 |
-| 110 | b9a46df0 | `full-pool` | 6 | **Broken**: P32. Lagged. | 115,727 | 371 / 164 |
+| 110 | b9a46df0 | `full-pool` | 6 | **Broken**: P32, and P31 by 2.16 s against 1.93 s | 115,727 | 371 / 164 |
 | 113 | 4ea579e2 | `full-pool` | 6 | Lagged | 105,087 | 578 / 156 |
 | 114 | 39a9ea13 | `full` | 6 | Held | 83,528 | 222 / 104 |
 | 115 | a7e220ed | `gateway` | 6 | Held | 174,155 | 0 / 0 |
-| 116 | a7e220ed | `hub-pool` | 6 | Lagged | 140,255 | 465 / 109 |
+| 116 | a7e220ed | `hub-pool` | 6 | **Broken**: P31, by 1.67 s against 1.26 s | 140,255 | 465 / 109 |
+| 117 | 0968ae25 | `expiry` | 4 | Held. Seven phones waited out a doubt for expired text, as the manual says. | 289,253 | 0 / 0 |
 | 118* | 4ea579e2 | `wavering-few` | 16 | Lagged | 121,048 | 425 / 217 |
+| 121 | ed166b1c | `etcd` | 19 | Held | 463,371 | 0 / 0 |
+| 122 | 7580b1ed | `small-hub` | 11 | **Broken**: P31 | 192,804 | 0 / 0 |
+| 123 | 7580b1ed | `expiry` | 9 | Held | 258,384 | 0 / 0 |
+| 124 | 45635fa3 | `cache-network` | 12 | Held | 377,133 | 190 / 0 |
+| 125 | 4905cf8a | `full-pool` | 5 | **Broken**: P31 and P36 | 92,063 | 264 / 0 |
+| 126 | 360f7a1c | `spares` | 4 | Held | 110,587 | 135 / 103 |
+| 127 | 9a9be81f | `site` | 4 | **Broken**: P76 | 123,486 | 0 / 0 |
+| 128 | 9a9be81f | `small-hub` | 9 | Held | 113,454 | 175 / 0 |
+
+Some alarms were the check's own. A change of address seemed to take 2.6 s, because the driver had also silenced the wires between servers. A slow verifier's cell blamed its uplink, because the phones sent false stamps.
+`overfull` had not thinned out after 25 s, and was given 40 s. On shared cores, `thousand` had a wait of 28 s when a stalling primary handed over, since its phones have one link each. Run 102 and one storm had a mistyped option.
 
 ## The tenth check, of 0.5.0
 

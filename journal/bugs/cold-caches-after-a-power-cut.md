@@ -38,6 +38,6 @@ The same sum holds for a phone that was away until its text left the cache: one 
 
 Longer chunks would raise the rate by 6%, and delay the last turn by as much as that saves. Prefilling the shortest texts first would make fewer riders late, but not the last one sooner. Neither was built.
 
-A station that restarts while its backhaul is cut has only its own verifier. With 150 riders, the independent check's `site` resumed up to 0.36 s late on free cores.
+A station that restarts while its backhaul is cut has only its own verifier. With 150 riders, the independent check's `site` resumed up to 0.36 s late on free cores, and 1.01 s in the eleventh check.
 
 `test_replies_resume_after_a_power_cut_that_empties_every_cache` in `tests/sim/test_open_waits.py` is expected to fail.
