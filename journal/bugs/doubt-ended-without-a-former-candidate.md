@@ -1,5 +1,9 @@
 # A doubt ended without a former candidate that had the text
 
+State: fixed
+
+Found by: [the review of changes to tests](../test-changes.md)
+
 ## How it showed
 
 A cell's home was moved, so the old home stopped being a candidate and kept its copy. Seven of the eight candidates then lost their disks while the eighth was paused, and the cell recovered in doubt.

@@ -9,6 +9,7 @@ Found by: measuring what the fixes cost
 `network` (24 servers) and `assistant-fleet` (eight) ran side by side on 16 cores each, with their phones, three times on each release. Both releases broke the 2 s. [The figures](costs-of-fixing-waits.md#large-fleets) show that this one did so more often, and had less goodput.
 
 The independent check's `cache-network`, on four cores, also had [late resumes](../promise-checks.md#after-the-last-fixes), of 11 s or more, while the check itself lagged by up to 4 s.
+On 0.5.0, `network` had [waits of 9.9 s](../even-prices.md#on-real-processes) on a host that withheld a fifth of its CPU.
 
 ## What caused it
 

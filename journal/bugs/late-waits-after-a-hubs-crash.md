@@ -19,6 +19,7 @@ In [a second run](../metro.md#the-second-run) no wait was late. But one heir adm
 An overfull cell now admits one rider for every two who leave, and no cell was dark in [the third run](../metro.md#the-third-run) or with [270 stations](../metro.md#all-270-stations). The third had 440 waits of up to 2.49 s, on heirs whose hosts withheld 30% of their CPU.
 A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s, and [on one real core](../cpu-in-admission.md#an-heir-that-is-short-of-cpu).
 Heirs are now [kept apart and out of each other's cells](../heirs-under-load.md). With every server nearly out of CPU, the simulator still gave a wait of 2.04 s and a resume of 5.1 s.
+In the simulated `hub-lost`, the heir's own cells [still admit nobody for up to 10.5 s](small-cell-is-shut-beside-a-failure.md#the-fix).
 
 ## The tests
 
