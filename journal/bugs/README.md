@@ -8,6 +8,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A running reply is refused when its phone changes link](running-reply-is-refused.md) | open | a second checker, on a hub held to two cores |
 | [A repeated resume loses the turn that is being checked](repeated-resume-loses-its-turn.md) | open | [the eleventh check of the promises](../promise-checks.md#the-eleventh-check-of-050) |
 | [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
