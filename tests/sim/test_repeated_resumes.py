@@ -23,7 +23,7 @@ def test_a_phone_that_repeats_its_resume_still_gets_tokens(batch_ms):
     assert held() >= 3
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/running-reply-is-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/running-reply-is-refused.md")
 def test_a_running_reply_that_goes_back_to_an_older_link_is_not_refused():
     sim = fleet({"max_batch": 8, "fixed_ms": 30}, {"count": 1})
     sim.run_for(15)
@@ -31,4 +31,5 @@ def test_a_running_reply_that_goes_back_to_an_older_link_is_not_refused():
     sim.run_for(0.2)
     Probe(sim).ask(LONG)
     older.resume(LONG, 0)
-    assert isinstance(older.wait_for(wire.Admit | wire.Refuse), wire.Admit)
+    sim.run_for(1)
+    assert not older.all(wire.Refuse)
