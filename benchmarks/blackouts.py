@@ -19,7 +19,8 @@ import uvloop
 from playwright.async_api import async_playwright
 
 from draftcell.client import Client, ClientError, Request, phone_tls
-from draftcell.models.standin.drafter import HashDrafter, first_state, next_state, next_token
+from draftcell.models.standin.drafter import HashDrafter
+from draftcell.models.standin.hashed import first_state, next_state, next_token
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 
