@@ -4,7 +4,15 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from struct import Struct
 
-from draftcell.models.standin.hashed import TOKENIZER, VOCABULARY, advance, first_state, new_hash, next_state
+from draftcell.models.standin.hashed import (
+    TOKENIZER,
+    VOCABULARY,
+    advance,
+    first_state,
+    new_hash,
+    next_state,
+    next_token,
+)
 from draftcell.ports import Clock, Timer
 from draftcell.protocol.phone import Request
 
@@ -77,7 +85,7 @@ class HashDrafter(PacedDrafter):
     def _token(self, position: int) -> int:
         state, hashing = self._state, new_hash()
         hashing.update(self._salt + state)
-        token: int = _first_word(state)[0] % VOCABULARY
+        token = next_token(state)
         if (luck := _first_word(hashing.digest())[0]) >= self.agreement * 2.0**64:
             token = (token + 1 + luck % (VOCABULARY - 1)) % VOCABULARY
         self._state = next_state(state, token)
