@@ -6,12 +6,22 @@
 
 | | Goal | Reached |
 | --- | --- | --- |
-| `strong-station` | 28,000 tokens/s | 22,000 to 24,200, from 19,400 |
+| `strong-station` | 28,000 tokens/s | 24,533 to 27,067. In earlier sittings, 22,000 to 24,200, from 19,400. |
 | `hub`, all of the server's processes | 40 µs a token | 63, in one shortened run at 8deea9e5 |
-| `rush-hour`, likewise | 25 µs a token | About 60, on a busy machine |
-| `network`'s busiest server | 20% of a core | 39%, in one run with no faults and with timers in its stages |
+| `rush-hour`, likewise | 25 µs a token | 47 to 54 |
+| `network`'s busiest server | 20% of a core | [34 to 35%](even-prices.md#on-real-processes) before its faults, and 39% with timers in its stages |
 
-No full-length runs alternated with 0.4.0, and `rush-hour` was not timed on a quiet machine. Only the bench's own checker judged these runs, and it found every promise kept.
+The last runs alternated with 0.4.0 on a host that withheld about 2% of the CPU at most. Both scenarios were cut to 34 s and ran side by side, `strong-station` on 18 cores and `rush-hour` on 14. The load ran at most 4 ms late at p99.
+
+| | 6b1ba53 | 360f7a1c |
+| --- | --- | --- |
+| `strong-station`, tokens/s | 23,723; 24,902; 25,466 | 26,929; 27,067; 24,533 |
+| Its server's µs a token | 54.6; 52.5; 50.3 | 46.7; 44.6; 53.0 |
+| `rush-hour`, tokens/s | 6,245; 6,239; 6,250 | 6,212; 6,198; 6,206 |
+| Its server's µs a token | 53.9; 55.5; 53.5 | 51.1; 46.6; 54.3 |
+
+The median of `strong-station` is 8% higher, but the new code lost the third pair. The short `rush-hour` gave 0.5 to 0.7% less in every pair.
+These runs also passed a checker that shares no code with the bench's. Only the bench's own judged those below, and it found every promise kept.
 
 ## How it was measured
 

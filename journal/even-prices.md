@@ -66,9 +66,26 @@ An earlier form, with no earlier turns, gave 9,900 and 4.7 in all, beside an ove
 
 The runs at b47b73c2 had six cores of a busy machine. `full-heirs` was late there, by up to 3.7 s, with its load 137 ms late.
 
-**`network` has had no clean run.** On 16 cores it was overloaded, gave 4,962 tokens/s before its faults, and had waits of 5.4 s. On 32, the host withheld about a fifth of the CPU that it wanted, and the load ran 0.58 s late.
+**`network` was first starved, twice.** On 16 cores it was overloaded, gave 4,962 tokens/s before its faults, and had waits of 5.4 s. On 32, the host withheld about a fifth of the CPU that it wanted, and the load ran 0.58 s late.
 It then gave 12,826 before its faults and 18,965 in all, with waits of 9.9 s.
-Simulated at ed166b1c, it gave 22,189 from 24 to 36 s, with no refusals and 406 loans a second. So the aims of 22,400 and of a fifth of a core are not shown.
+Simulated at ed166b1c, it gave 22,189 from 24 to 36 s, with no refusals and 406 loans a second.
+
+**On a quiet host it keeps every promise, and misses both aims,** of 22,400 tokens/s and a fifth of a core. It ran alone on 32 cores, at full length, with default settings and `--load-processes 16`. The two versions took turns.
+
+| `network` | 6b1ba53 | 360f7a1c |
+| --- | --- | --- |
+| Tokens/s before the faults | 22,306; 22,346; 22,337 | 22,220; 22,232; 22,262 |
+| In all | 21,363; 21,371; 21,367 | 21,211; 21,188; 21,172 |
+| The busiest server before the faults, in percent of a core | 46.0; 45.5; 43.9 | 34.9; 34.3; 35.4 |
+| In all | 46.9; 46.4; 45.7 | 38.3; 37.6; 38.4 |
+| The longest wait outside faults | 1.74; 1.67; 1.67 s | 1.73; 1.76; 1.71 s |
+| The slowest resume, from its fault | 2.37; 2.53; 2.41 s | 2.37; 2.53; 2.40 s |
+| Log lines that say "fell silent" | 32; 27; 26 | 26; 26; 29 |
+| The load's lateness at p99 | 6; 2; 2 ms | 1; 1; 1 ms |
+| CPU withheld, counting the other runs that were timed with each | 2.3; 0.4; 0.2% | 0.9; 0.2; 0.8% |
+
+Every run had no refusals, three takeovers and seven handovers, and passed both the bench's checker and one that shares no code with it. None of 360f7a1c's lines about silence came before the first fault; such a line also covers a standby that left or gave way.
+So the busiest server needs a quarter less CPU before the faults, but goodput is 0.5% lower there and 0.8% lower in all, outside the old range. I did not look for the cause.
 
 ## Random fleets
 

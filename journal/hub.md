@@ -231,6 +231,8 @@ Rounds of one batch had earlier given 52,967 against 54,769, on a busier host, a
 
 CPU and memory are the first server's, and tokens are the whole fleet's. Cells moved five times in each failed run on two cores, so standbys gave part of those tokens.
 The slowest 5% of `hub-lost` cover its fault too, and both runs predate the fix for dark cells (78678fd8).
+One run after it, at 360f7a1c, kept every promise by both checkers, with no dark cell. It gave 56,389 tokens/s before its fault and 48,312 in all. Resumes took up to 3.56 s, and other waits 1.50 s.
+It had 3,662 refusals, 13 of them before the fault. The crowd ran 4 ms late at p99, and the host withheld 0.2%.
 ## What is still short
 
 - **`hub`** meets its goal only on a quiet host. A batch lasts 10 ms and only one may be queued, so any longer stall of the parent idles the verifier. With 12% and 26% of the CPU withheld, it was 89% and 67% busy.
