@@ -171,3 +171,7 @@ That does not excuse the product, since sound servers stood near most of those c
    I replaced that machine before the run began, and the doubt ended within seconds.
 
 The report's table of faults gave the power cut 3.25 s, while its check of the promises found the 6.1 s. I have not traced that.
+
+## 270 stations again
+
+The question is whether the mended rules for slow servers keep the two promises of time on the same machines. Only that size has shown the faults, since among 238 machines a few always lose half of their CPU. The layout stays the same, and the seed is new.
