@@ -175,6 +175,47 @@ def test_a_copy_of_a_cell_is_not_taken_to_remember_an_erasure_whose_file_is_lost
     assert sim.excused[Excuse.ERASURE_FORGOTTEN]
 
 
+def site_alone_after_an_erasure(disk_remembers):
+    """The store and the other servers remember it, but the site is cut off, and its copies are from before."""
+    sim, custody = in_custody(servers=5, stations=[{"server": 0, "site_disk": True}])
+    home, disk = site = [sim.machines["s0"], sim.machines["s0-disk"]]
+    backups = [each.folder.copy() for each in site]
+    EraseCommand(sim, custody, 0, len)
+    sim.run_for(3)
+    heal, restart = sim.faults.inject_into("backhaul_cut", [home]), sim.faults.inject_into("power_loss", site)
+    backups[1] |= {ERASURES: disk.folder.contents[ERASURES]} if disk_remembers else {}
+    home.folder.contents, disk.folder.contents = backups
+    restart()
+    return sim, heal
+
+
+def test_a_cut_off_site_that_overlooks_an_erasure_on_its_own_disk_is_caught(monkeypatch):
+    sim, _ = site_alone_after_an_erasure(disk_remembers=True)
+    sim.run_for(8)
+    assert sim.serving() and not sim.excused[Excuse.ERASURE_FORGOTTEN]
+
+    sim, _ = site_alone_after_an_erasure(disk_remembers=True)
+    monkeypatch.setattr(Erasures, "add", lambda erasures, packed: b"")
+    with pytest.raises(ViolationError, match="but phone 0 was erased"):
+        sim.run_for(8)
+
+
+@pytest.mark.parametrize("deaf", [False, True])
+def test_a_site_that_has_forgotten_an_erasure_is_excused_only_while_it_is_cut_off(monkeypatch, deaf):
+    sim, heal = site_alone_after_an_erasure(disk_remembers=False)
+    sim.run_for(12)
+    assert sim.excused[Excuse.ERASURE_FORGOTTEN]
+    sim.faults.cut([(one, other) for one in ("s0", "s0-disk") for other in ("s1", "s2", "s3", "s4")])  # so doubt stays
+    heal()
+    if not deaf:
+        sim.run_for(6)
+        assert sim.serving() and len(sim.primary().node.stored(0)) == 1
+        return
+    monkeypatch.setattr(Erasures, "add", lambda erasures, packed: b"")
+    with pytest.raises(ViolationError, match="but phone 0 was erased"):
+        sim.run_for(6)
+
+
 @pytest.mark.parametrize("succeeds", [True, False])
 def test_a_session_that_an_erased_phone_begins_later_is_checked_like_any_other(succeeds):
     sim, custody = in_custody()

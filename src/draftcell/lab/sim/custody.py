@@ -13,6 +13,7 @@ Nothing here reads a clock, a mark or a stamp of the servers, or what they take 
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable
+from math import inf
 
 from draftcell.lab.sim.disk import CellContents, Contents, Replies, logged
 from draftcell.lab.sim.doubts import Doubts
@@ -28,6 +29,7 @@ from draftcell.replication.log_format import Standing
 from draftcell.sessions.session import TOKEN_TYPE
 
 AUDIT_S = 0.5
+HEARS_WITHIN_S = 5.0  # of the store's return to a site's reach
 LEAVES_FILES_WITHIN_S = 60.0  # of expiring
 
 Texts = dict[bytes, list[int]]
@@ -43,6 +45,7 @@ class Custody:
         self._expiry = Expiry(trial)
         self._doubts = Doubts(trial, _text_on)
         self._first_store: dict[bytes, int] = {}  # by session: the last restore of the store before it was asked for
+        self._cut_off_s: dict[Machine, float] = {}  # when each was last seen unable to reach the store
         trial.watch.on_wanted.append(self._wanted)
         trial.watch.on_lost = lambda session, what: self.differs(session, Harm.LOST, what)
         trial.watch.on_shown.insert(0, self._shown)  # ahead of the ledger
@@ -152,6 +155,8 @@ class Custody:
         trial = self._trial
         for machine in trial.machines.values():
             self.backups[machine.name].append(machine.folder.copy())
+            if trial.store.outages[None] or trial.store.outages[machine.name] or trial.store.vagueness:
+                self._cut_off_s[machine] = trial.now_s
         for primary in primaries(trial):
             self._audit_primary(*primary)
         trial.world.after(AUDIT_S, self._audit)
@@ -166,12 +171,18 @@ class Custody:
             if not debt.met_by(text := held.get(session)) and self._owed(cell, session, epoch):
                 self._unpaid(cell, session, text, what)
         for erasure in trial.erasures:
-            if (left := erasure.sessions & held.keys()) and erasure.binds(machine):
+            if (left := erasure.sessions & held.keys()) and erasure.binds(machine, self._cut_off(machine, cell)):
                 trial.fail(Harm.ERASED, f"{what} with session {min(left).hex()}, but phone {erasure.phone} was erased")
             if left and erasure.done:
                 trial.excused[Excuse.ERASURE_FORGOTTEN] |= left
         self._expiry.audit(machine, cell, held)
         self._doubts.audit(machine, cell, held)
+
+    def _cut_off(self, machine: Machine, cell: int) -> bool:
+        """It leads a term that its site began without the store, and has had no time to read that since."""
+        trial, record = self._trial, self._trial.record(cell)
+        alone = record is not None and bool(record.unmerged) and record.site[:1] == (machine.name,)
+        return alone and trial.now_s < self._cut_off_s.get(machine, -inf) + HEARS_WITHIN_S
 
     def _unpaid(self, cell: int, session: bytes, text: list[int] | None, what: str) -> None:
         trial, length = self._trial, self._ledger.debts[cell][session].length

@@ -35,9 +35,9 @@ class Erasure:
     def known_to(self, machine: Machine) -> bool:
         return self in _known(machine)
 
-    def binds(self, primary: Machine) -> bool:
-        """Once it is done, a server that has not heard has restarted, and so must have read the store."""
-        return self.known_to(primary) or (self.done and self._packed not in self._store.forgotten)
+    def binds(self, primary: Machine, cut_off: bool) -> bool:
+        """Once it is done, a server that has not heard has restarted. It has then read the store, unless `cut_off`."""
+        return self.known_to(primary) or (self.done and not cut_off and self._packed not in self._store.forgotten)
 
 
 def share_erasures(machines: list[Machine]) -> None:
