@@ -224,8 +224,8 @@ def test_a_former_candidate_that_a_census_left_out_is_merged_by_the_next():
     assert census.to_merge == ["s9"]
 
 
-def test_a_doubt_ends_only_after_the_merge_of_a_former_candidate_that_the_missing_server_remembers():
-    sim, probe = with_a_reply(servers=9)
+def only_the_sleeper_remembers(sim):
+    """The old home has the last copy, and only s8 knows that it was a candidate. Returns what wakes s8."""
     sim.reload(at_home(sim.fleet, "s1"))
     sim.run_until(lambda: "s0" not in sim.record(0).holders, 30, "the old home to be dropped")
     sim.run_for(1)
@@ -233,6 +233,20 @@ def test_a_doubt_ends_only_after_the_merge_of_a_former_candidate_that_the_missin
     for start in [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(1, 8)]:
         start()
     sim.watch.give_up()  # the other rider's last tokens are gone
+    return wake
+
+
+def test_a_doubt_ends_only_after_the_merge_of_a_former_candidate_that_the_missing_server_remembers():
+    sim, probe = with_a_reply(servers=9)
+    wake = only_the_sleeper_remembers(sim)
     doubts(sim, "s8")
+    wake()
+    reaches_the_mark(sim, probe)
+
+
+def test_so_does_a_recovery_whose_missing_server_answers_just_after_the_claim():
+    sim, probe = with_a_reply(servers=9)
+    wake = only_the_sleeper_remembers(sim)
+    sim.run_until(lambda: sim.record(0).unmerged, 5, "a claim without the sleeper", step_s=0.001)
     wake()
     reaches_the_mark(sim, probe)

@@ -175,10 +175,13 @@ class Doubt:
             for name in self.missing:
                 self._context.send(name, PreVote(self._context.cell, 0, founding=True))
 
-    def witnessed(self, name: str, witness: Witness, now: float) -> None:
-        if name in self.missing and not self._ending:
+    def witnessed(self, name: str, witness: Witness, now: float, inherited: bool) -> None:
+        """No claim has heard a missing server, so the census that merges it asks its former candidates too."""
+        if name not in self.missing or self._ending:
+            return
+        self._primary.census.recalled[name] = witness.former
+        if inherited:
             self._heard_at, self.returned_at = now, self.returned_at or now
-            self._primary.census.recalled[name] = witness.former
             if witness.known is None and name not in (*self._context.candidates, *self._context.former()):
                 self._primary.census.without |= {name}  # a founding lacked only its word that it has no copy
 

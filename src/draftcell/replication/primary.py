@@ -258,8 +258,7 @@ class Primary:
         if not self.outdone(sender, witness.known, witness.lines):
             now = self._context.clock.time()
             self.census.answered(sender, witness.poll)
-            if self._inheritance.complete:
-                self.doubt.witnessed(sender.name, witness, now)
+            self.doubt.witnessed(sender.name, witness, now, self._inheritance.complete)
             self._count(now)
             self.filled()
 
