@@ -62,3 +62,14 @@ def test_servers_that_have_missed_a_longer_retention_keep_to_it_until_a_later_ed
     sim.reload(replace(first, edition="11-c"))
     sim.run_for(4)
     assert stored(sim, SHORT) is None
+
+
+def test_a_successor_that_has_missed_a_longer_retention_closes_no_line_before_it_hears_its_standby():
+    sim = with_a_finished_reply()
+    sim.reload(replace(short := sim.fleet, retention_s=900))
+    sim.faults.inject("power_cut")()
+    sim.run_for(20)
+    sim.machines["s1"].node.reload(short)
+    sim.faults.inject("kill")
+    sim.run_for(5)
+    assert sim.primary().name == "s1" and stored(sim, SHORT) is not None

@@ -86,13 +86,15 @@ class Ageing:
         return True
 
     def _close(self, closed: Lines) -> None:
+        """It is called off by a new line, or by a longer retention, which a new primary hears of only now."""
+
         def confirmed() -> None:
-            if self._table.line == line:  # or else its age no longer counts
+            if self._table.line == line and self._retention_s <= retention_s:
                 self._take(closed)
             self.closing = False
             self.close_others()
 
-        self.closing, line = True, self._table.line
+        self.closing, line, retention_s = True, self._table.line, self._retention_s
         self._primary.write([], confirmed)
 
     def _take(self, news: Lines) -> None:
