@@ -103,3 +103,26 @@ I blamed the rest on eight cells that each read on their own timer. The larger c
 | Both | 0.9 |
 
 Every standby still reads within 2 s, and a restore is still noticed by its connections. A recovery that waits for servers to start now reads every 0.3 s, and asks them every 0.05 s as before.
+
+## A store that takes longer than the timeout
+
+With that load so low, the first case failed again. Three times the usual is now 20 calls a second, and no cell of eight was served after 40 s.
+
+A log of the calls showed why. All eight cells were claimed within 6 s. Then the queue passed 0.8 s, the longest pause before a repeat, so every call was sent twice and then three times.
+A second later the queue had passed the 1.8 s that a call was given. From then on etcd worked for callers who had left, and each of those closed its connection, so no server ever learned how long an answer takes.
+Any fixed timeout has such a point. The earlier pacing had only moved it.
+
+- A call that has been sent stays open for 30 s, even if its caller leaves. Its answer tells the server the store's pace.
+- A call is repeated only after three times that pace, and given up after six times. The old limits are now the least.
+- Silence teaches nothing, so a store that was quick and goes down is still reported after 1.8 s. Doubling the timeout at each failure, as TCP does, would have made failovers slow after every outage, and was not built.
+- Reads and writes have a pace each, and the longer counts, since a slow disk holds up only the writes.
+- A swap waits for its turn for as long as those before it succeed, and a server has one probe in flight.
+
+| Eight real servers restart; etcd answers | Before | After |
+| --- | --- | --- |
+| 20 calls a second | No cell in 40 s | Every cell after 12.5 s and 170 calls, with 16 writes of a record |
+| 7 a second, which is their idle load | Not run | 34.3 s |
+
+These were single runs, of all the changes together. `tests/storage/test_slow_store.py` runs the real clients on a virtual clock. Eight of them need 72 calls, and made 81, 96 and 118 at 20, 5 and 2 a second.
+
+A swap still reads before it writes. Dropping that read would have saved 16 of the 170 calls, which did not seem worth a change to what makes a swap safe. A store that takes over 30 s to answer still counts as down.

@@ -5,6 +5,8 @@ import random
 import re
 from base64 import b64encode
 from binascii import unhexlify
+from collections.abc import Mapping
+from math import inf
 from pathlib import Path
 
 from draftcell.errors import UserError
@@ -14,6 +16,7 @@ from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.etcd_connections import Connections
 from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
+from draftcell.records.pacing import Pace
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
     EDITION,
@@ -21,7 +24,6 @@ from draftcell.records.store import (
     LINEAGE,
     RESTART,
     SERVERS,
-    TRY_FOR_S,
     Identity,
     OtherStoreError,
     Store,
@@ -47,14 +49,15 @@ class EtcdStore(Store):
     def __init__(self, settings: RecordSettings, number: int = 0) -> None:
         """A server's `number` chooses the member that it asks first, so that a fleet spreads over them."""
         self.place = f"the prefix {settings.prefix}"
-        self._usual_s = 0.0  # for an answer, of late
+        self._usual_s = 0.0  # for a call to end either way, of late
+        self._pace = Pace()
         self._preferred = self._number = number
         self._prefix = settings.prefix
         self._settings = settings
         credentials = _credentials(settings)
         self.certificate_ends_at = shown_chain_ends(settings.tls)
         self._connections = Connections(settings.etcd)
-        self._members = [EtcdMember(self._connections, url, credentials) for url in settings.etcd]
+        self._members = [EtcdMember(self._connections, self._pace, url, credentials) for url in settings.etcd]
 
     @property
     def site(self) -> str:
@@ -67,7 +70,7 @@ class EtcdStore(Store):
         elsewhere = {*settings.etcd}.isdisjoint(self._settings.etcd)
         connections = Connections(settings.etcd) if elsewhere else self._connections
         tokens = {member.url: member.token_for(credentials) for member in self._members}
-        spare = [EtcdMember(connections, url, credentials, tokens.get(url, "")) for url in settings.etcd]
+        spare = [EtcdMember(connections, self._pace, url, credentials, tokens.get(url, "")) for url in settings.etcd]
         try:
             before, after = await asyncio.gather(self.survey(patient=False), self._survey(spare, patient=False))
             _check_change(before, after, moving)
@@ -101,7 +104,7 @@ class EtcdStore(Store):
             if not patient and not isinstance(reply, str) and not limit.expired():
                 limit.reschedule(min(until, _deadline(ASK_ANOTHER_AFTER_S)))
 
-        until = _deadline()
+        until = _deadline(self._pace.patience_s)
         try:
             async with asyncio.timeout_at(until) as limit:
                 await asyncio.gather(*map(ask, members))
@@ -110,30 +113,30 @@ class EtcdStore(Store):
         return found
 
     async def read(self, cell: int, expected: Identity | None = None) -> bytes | None:
-        return _record((await self._call({"success": self._reads(cell)}, expected, _deadline()))[0]).value()
+        return _record((await self._call({"success": self._reads(cell)}, expected))[0]).value()
 
     async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]:
         reads, rest = self._reads(*cells[:CELLS_A_CALL], ERASURE_SUMS), cells[CELLS_A_CALL:]
-        reply, _ = await self._call({"success": reads}, expected, _deadline())
+        reply, _ = await self._call({"success": reads}, expected)
         sums = reply.responses[-1].response_range.value() or b""
         readings = [_reading(reply, at)._replace(erasure_sums=sums) for at in range(1, len(reads) - 1)]
         return readings + (await self.look_at(rest, expected) if rest else [])
 
     async def mark(self, cell: int) -> object:
         reads = [*self._reads(), {"request_range": {"key": self._key(cell), "keys_only": True}}]
-        return _reading((await self._call({"success": reads}, None, _deadline()))[0])
+        return _reading((await self._call({"success": reads}, None))[0])
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""
-        until, reads = _deadline(), self._reads(cell)
-        found, _ = await self._call({"success": reads}, expected, until)
+        reads = self._reads(cell)
+        found, _ = await self._call({"success": reads}, expected)
         before = _record(found)
         if (old.of_record() != _reading(found)) if isinstance(old, Reading) else (old != before.value()):
             return False
         same = self._equal(cell, "MOD", mod_revision=before.kvs[0].mod_revision if before.kvs else "0")
         put = _put(self._key(cell), new)
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, put], "failure": reads}
-        reply, tries = await self._call(transaction, expected, until, found.era)
+        reply, tries = await self._call(transaction, expected, found.era)
         if reply.succeeded:
             return True
         after = _record(reply).value()
@@ -146,7 +149,7 @@ class EtcdStore(Store):
     async def read_erasures(self, parts: list[int], expected: Identity | None = None) -> StoredErasures:
         spans = [{"key": self._erasure(f"{part:02x}"), "range_end": self._erasure(f"{part:02x}g")} for part in parts]
         lists = [{"request_range": span | {"keys_only": True}} for span in spans]
-        reply, _ = await self._call({"success": [*self._reads(ERASURE_SUMS), *lists]}, expected, _deadline())
+        reply, _ = await self._call({"success": [*self._reads(ERASURE_SUMS), *lists]}, expected)
         keys = (ERASURE_KEY.search(each.key) for step in reply.responses[2:] for each in step.response_range.kvs)
         return StoredErasures(unhexlify(b"".join(key[1] for key in keys if key)), _record(reply).value())
 
@@ -157,12 +160,12 @@ class EtcdStore(Store):
         puts = [_put(self._erasure(erasure.hex())) for erasure in unpack(write.packed)]
         puts.append(_put(self._key(ERASURE_SUMS), write.sums))
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, *puts], "failure": reads}
-        return (await self._call(transaction, expected, _deadline()))[0].succeeded
+        return (await self._call(transaction, expected))[0].succeeded
 
     async def probe(self, expected: Identity | None = None) -> None:
         never = self._equal(LINEAGE, "MOD", mod_revision="-1")
         put = _put(self._key(LINEAGE))
-        await self._call({"compare": [never], "success": [put], "failure": self._reads(LINEAGE)}, expected, _deadline())
+        await self._call({"compare": [never], "success": [put], "failure": self._reads(LINEAGE)}, expected)
 
     async def close(self) -> None:
         for member in self._members:
@@ -187,7 +190,7 @@ class EtcdStore(Store):
         return {"key": self._key(cell), "target": target, "result": "EQUAL", **value}
 
     async def _call(
-        self, transaction: object, expected: Identity | None, until: float, era: int | None = None
+        self, transaction: Mapping[str, object], expected: Identity | None, era: int | None = None
     ) -> tuple[Transaction, int]:
         """The first good answer and the number of tries made. Members are asked in turn, without giving up on any.
 
@@ -197,27 +200,31 @@ class EtcdStore(Store):
         first, tries, began = self._preferred, 0, loop.time()
         asking: dict[asyncio.Task[Transaction | str], int] = {}
         reasons: dict[int, str] = {}
+
+        def left_s(until: float = inf) -> float:
+            return min(until, began + self._pace.patience_s) - loop.time()
+
         try:
-            while loop.time() < until and not (tries >= count and _most_are_other(reasons, count)):
+            while left_s() > 0 and not (tries >= count and _most_are_other(reasons, count)):
                 member = (first + tries) % count
                 asking[loop.create_task(members[member].transact(transaction, era))] = member
                 reasons.setdefault(member, SILENT)
                 late_s = max(ASK_ANOTHER_AFTER_S, 3 * self._usual_s) * 2 ** (tries // count)
-                next_at = min(loop.time() + min(late_s, ASK_ANOTHER_WITHIN_S) * random.uniform(0.8, 1), until)
+                asked_at, pause_s = loop.time(), min(late_s, ASK_ANOTHER_WITHIN_S) * random.uniform(0.8, 1)
                 tries += 1
-                while asking and (left_s := next_at - loop.time()) > 0:
-                    answered, _ = await asyncio.wait(asking, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
+                while asking and (wait_s := min(left_s(asked_at + max(pause_s, self._pace.late_s)), pause_s)) > 0:
+                    answered, _ = await asyncio.wait(asking, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in answered:
                         member, reply = asking.pop(task), task.result()
                         if not isinstance(reply, str) and expected in (None, _identity(reply)):
                             self._preferred = member
                             return reply, tries
                         reasons[member] = reply if isinstance(reply, str) else OTHER
-                    if tries % count:
+                    if answered and tries % count:
                         break
                 else:
                     if tries % count == 0 and not _most_are_other(reasons, count):  # all were asked, so do not spin
-                        await asyncio.sleep(next_at - loop.time())
+                        await asyncio.sleep(left_s(asked_at + pause_s))
         finally:
             self._usual_s = (self._usual_s + loop.time() - began) / 2
             for task in asking:
@@ -272,5 +279,5 @@ def _account(settings: RecordSettings) -> dict[str, str] | None:
     return {"name": settings.user, "password": password}
 
 
-def _deadline(after_s: float = TRY_FOR_S) -> float:
+def _deadline(after_s: float) -> float:
     return asyncio.get_running_loop().time() + after_s

@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import ssl
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -12,6 +13,7 @@ from msgspec import Struct
 
 from draftcell.records.etcd_connections import FAILURES, Connections, EndedError
 from draftcell.records.etcd_pool import Pool
+from draftcell.records.pacing import LONGEST_CALL_S, Pace
 from draftcell.records.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
@@ -94,9 +96,12 @@ class EtcdMember:
     that caused logins would never end.
     """
 
-    def __init__(self, connections: Connections, url: str, credentials: EtcdCredentials, token: str = "") -> None:
+    def __init__(
+        self, connections: Connections, pace: Pace, url: str, credentials: EtcdCredentials, token: str = ""
+    ) -> None:
         self.url = url.rstrip("/")
         self._connections = connections
+        self._pace = pace
         self._pool = Pool(connections, self.url)
         self._login: asyncio.Task[str] | None = None
         self._spent = ""  # the last token that was given up
@@ -112,7 +117,7 @@ class EtcdMember:
         """A login costs etcd a password's hash, and a whole fleet reloads together."""
         return self._token if credentials.account == self._credentials.account else ""
 
-    async def transact(self, transaction: object, era: int | None = None) -> Transaction | str:
+    async def transact(self, transaction: Mapping[str, object], era: int | None = None) -> Transaction | str:
         """The reply, or why there is none. With an `era`, it is sent only on a connection of that one."""
         if self._credentials.account is not None and not self._token:
             # Shared and shielded, since checking a password can take longer than one try is given.
@@ -120,7 +125,7 @@ class EtcdMember:
                 self._login = asyncio.create_task(self._log_in())
             if reason := await asyncio.shield(self._login):
                 return reason
-        # Shielded too, so that a token that hangs is found out even while another member answers first.
+        # Shielded too, so that a late answer shows the pace, and a token that hangs is found out.
         self._calls.add(call := asyncio.create_task(self._transact(transaction, era)))
         call.add_done_callback(self._calls.discard)
         try:
@@ -134,10 +139,10 @@ class EtcdMember:
             task.cancel()
         self._pool.empty()
 
-    async def _transact(self, transaction: object, era: int | None) -> Transaction | str:
+    async def _transact(self, transaction: Mapping[str, object], era: int | None) -> Transaction | str:
         token = self._token
         try:
-            data, era = await self._post("kv/txn", transaction, token, era)
+            data, era = await self._post("kv/txn", transaction, LONGEST_CALL_S, token, era)
             self._credentials.eras[token] = era
             return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
@@ -154,15 +159,15 @@ class EtcdMember:
                 return True
         return str(error).startswith("HTTP ") and not any(sign in str(error) for sign in (UNAVAILABLE, *CAUSES))
 
-    async def _greet(self, within_s: float = TRY_FOR_S) -> None:
+    async def _greet(self, within_s: float) -> None:
         with suppress(StoreError):  # a refusal shows as well that it runs
-            await self._post("maintenance/status", {}, within_s=within_s)
+            await self._post("maintenance/status", {}, within_s)
 
     async def _log_in(self) -> str:
         """Why it failed, if it did. The member that answers first does the hashing, which spreads a fleet's logins."""
         credentials, loop = self._credentials, asyncio.get_running_loop()
         try:
-            await self._greet()
+            await self._greet(self._pace.patience_s)
             while not self._token and credentials is self._credentials:
                 login, left_s = credentials.login, credentials.login_at + SHARED_LOGIN_S - loop.time()
                 if login and left_s > 0 and not login.done():
@@ -183,7 +188,7 @@ class EtcdMember:
         credentials, loop = self._credentials, asyncio.get_running_loop()
         began = loop.time()
         try:
-            reply, era = await self._post("auth/authenticate", credentials.account, within_s=LOGIN_WITHIN_S)
+            reply, era = await self._post("auth/authenticate", credentials.account or {}, LOGIN_WITHIN_S)
         except (*FAILURES, StoreError):
             credentials.rest_until = loop.time() + random.uniform(0, min(REST * (loop.time() - began), LOGIN_WITHIN_S))
             raise
@@ -192,16 +197,17 @@ class EtcdMember:
         return token
 
     async def _post(
-        self, call: str, body: object, token: str = "", era: int | None = None, within_s: float = TRY_FOR_S
+        self, call: str, body: Mapping[str, object], within_s: float, token: str = "", era: int | None = None
     ) -> tuple[bytes, int]:
         headers = HEADERS | ({"Authorization": token} if token else {})
-        connections = self._connections
+        connections, loop = self._connections, asyncio.get_running_loop()
         connections.tend(self._credentials.tls)
         async with asyncio.timeout(TRY_FOR_S) as limit:
             while True:
                 connection, credentials, answered = await self._pool.take(), self._credentials, False
+                sent_at, may_hang = loop.time(), token and credentials.eras.get(token) != connections.era
                 if not limit.expired():  # a call that is cut short costs its connection
-                    limit.reschedule(asyncio.get_running_loop().time() + within_s)
+                    limit.reschedule(sent_at + (self._pace.patience_s if may_hang else within_s))
                 try:
                     if era not in (None, connections.era):
                         raise StoreError(ANOTHER_ERA)
@@ -218,6 +224,8 @@ class EtcdMember:
                         connections.drop(connection)
         if status != 200:
             raise StoreError(f"HTTP {status} {data[:400].decode(errors='replace')}")
+        if call == "kv/txn":
+            self._pace.answered("compare" in body, sent_at, loop.time())
         return data, connection.era
 
 

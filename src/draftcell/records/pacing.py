@@ -1,19 +1,41 @@
 """How hard one server may press the record store.
 
 A whole fleet calls at once after a power cut, and a call that is given up costs the store as much as any other. So the
-slower the store is, the less each server must send.
+slower the store is, the less each server must send, and the longer it must wait.
 """
 
 import asyncio
 import random
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from draftcell.records.store import ANSWER_WITHIN_S, StoreError
+from draftcell.records.store import ANSWER_WITHIN_S, TRY_FOR_S, StoreError
 
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 0.8  # which a failover may lose after the store is back
+LONGEST_CALL_S = 30.0
+
+
+class Pace:
+    """Owns how long the store takes: over the newest read that it has answered, or the newest write if that is longer.
+
+    An answer counts even if its caller has left. Silence does not, so a store that is down is soon found out.
+    """
+
+    def __init__(self) -> None:
+        self._newest = dict.fromkeys((False, True), (0.0, 0.0))  # when each was sent, and how long it took
+
+    def answered(self, write: bool, sent_at: float, now: float) -> None:
+        self._newest[write] = max(self._newest[write], (sent_at, now - sent_at))
+
+    @property
+    def late_s(self) -> float:
+        """No call is sent again before it has been ignored for this long."""
+        return 3 * max(took_s for _, took_s in self._newest.values())
+
+    @property
+    def patience_s(self) -> float:
+        return min(max(TRY_FOR_S, 2 * self.late_s), LONGEST_CALL_S)
 
 
 class Backoff:
@@ -25,13 +47,13 @@ class Backoff:
 
     def failed(self) -> None:
         self._pause_s = min(2 * self._pause_s or FIRST_PAUSE_S, self._longest_s)
-        self._until = time.monotonic() + self._pause_s * random.uniform(0.5, 1)
+        self._until = asyncio.get_running_loop().time() + self._pause_s * random.uniform(0.5, 1)
 
     def succeeded(self) -> None:
         self._pause_s = self._until = 0.0
 
     async def wait(self) -> None:
-        await asyncio.sleep(max(self._until - time.monotonic(), 0))
+        await asyncio.sleep(max(self._until - asyncio.get_running_loop().time(), 0))
 
 
 class Lane:
@@ -40,18 +62,21 @@ class Lane:
     def __init__(self, at_once: int) -> None:
         self._turns = asyncio.Semaphore(at_once)
         self._backoff = Backoff()
+        self._failed_at = 0.0
 
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        async with asyncio.timeout(ANSWER_WITHIN_S + LONGEST_PAUSE_S):
-            await self._turns.acquire()
-        try:
+        """A call waits for as long as those before it succeed."""
+        loop = asyncio.get_running_loop()
+        came_at = loop.time()
+        async with self._turns:
+            if self._failed_at > came_at + ANSWER_WITHIN_S:
+                raise TimeoutError
             await self._backoff.wait()
-            async with asyncio.timeout(ANSWER_WITHIN_S):
+            try:
                 yield
+            except (StoreError, TimeoutError):
+                self._failed_at = loop.time()
+                self._backoff.failed()
+                raise
             self._backoff.succeeded()
-        except (StoreError, TimeoutError):
-            self._backoff.failed()
-            raise
-        finally:
-            self._turns.release()

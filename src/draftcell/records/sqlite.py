@@ -17,7 +17,16 @@ from typing import Any
 
 from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
-from draftcell.records.store import ERASURE_SUMS, LINEAGE, TRY_FOR_S, Identity, OtherStoreError, Store, StoreError
+from draftcell.records.store import (
+    ANSWER_WITHIN_S,
+    ERASURE_SUMS,
+    LINEAGE,
+    TRY_FOR_S,
+    Identity,
+    OtherStoreError,
+    Store,
+    StoreError,
+)
 from draftcell.sessions.erasures import unpack
 from draftcell.settings import RecordSettings
 
@@ -78,7 +87,9 @@ class SqliteStore(Store):
         try:
             if self._worker.listening.done():
                 self._worker = Worker(self._worker.file)
-            return await self._worker.ask(question)
+            return await asyncio.wait_for(self._worker.ask(question), ANSWER_WITHIN_S)
+        except TimeoutError:
+            raise StoreError("no answer in time") from None
         except OSError as error:
             raise StoreError(f"cannot reach the worker process: {error}") from error
 

@@ -10,7 +10,7 @@ from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares
 from draftcell.settings import Fleet
 
-EVERY_S = 4.0  # a probe that is not answered by the next round has failed
+EVERY_S = 4.0  # a shaper's probe that is not answered by the next round has failed
 
 
 class ShaperProbe:
@@ -39,6 +39,7 @@ class Probes:
         self._network = network
         self._records = records
         self._due_at = -inf
+        self._probing = False
 
     def tick(self, now: float, cells: Mapping[int, Cell], fleet: Fleet) -> None:
         if now < self._due_at:
@@ -56,7 +57,9 @@ class Probes:
                 if shaper := cell.settings.shaper:
                     failure = before[number].failure if number in before else ""
                     self.shapers[number] = ShaperProbe(self._network, fleet.url(shaper), number, failure)
-        self._records.probe(self._probed)
+        if not self._probing:
+            self._probing = True
+            self._records.probe(self._probed)
 
     def _probed(self, failure: str) -> None:
-        self.records_failure = failure
+        self.records_failure, self._probing = failure, False
