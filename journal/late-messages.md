@@ -21,7 +21,7 @@ The late `Ask` comes on a link that the phone closed long ago, and the seat is h
 | Refuse once, and accept a repeat 0.24 s later (925d973) | Built first. A backlog that is split by a second loss would pass, so a final error still rested on a timer. |
 | Ping, refuse, and accept a request that follows the pong | Chosen. The pong is ordered within the link, so what follows it is newer than the seat's holder. |
 
-A request on a newer link with no lower ticket skips the challenge, so an ordinary reconnect costs nothing.
+A request on a newer link with no lower ticket skips the challenge, so an ordinary reconnect costs nothing. A resume is now challenged [with no refusal](bugs/running-reply-is-refused.md).
 
 The same search through the other messages found four more:
 

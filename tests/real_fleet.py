@@ -190,14 +190,11 @@ async def resumed(fleet, name, phone, request, position):
     url, tokens = fleet.settings.phone_url(fleet.settings.server(name)), []
     async with aiohttp.ClientSession() as http, http.ws_connect(url) as link:
         await link.send_bytes(wire.encode(wire.Hello(wire.VERSION, 0, phone)))
-        await link.send_bytes(resume := wire.encode(wire.Resume(1, wire.session_id(phone, request), position)))
+        await link.send_bytes(wire.encode(wire.Resume(1, wire.session_id(phone, request), position)))
         while True:
             message = wire.to_phone.decode(await link.receive_bytes(timeout=30))
             if isinstance(message, wire.Error):
                 return message.code
-            if isinstance(message, wire.Refuse) and not tokens:
-                await asyncio.sleep(message.retry_ms / 1000)
-                await link.send_bytes(resume)
             if isinstance(message, wire.Ack):
                 tokens += message.tokens
                 if message.finish:

@@ -161,7 +161,7 @@ class Probe:
         return [message for message in self.heard if isinstance(message, kind)]
 
     def wait_for(self, kind, within_s=3):
-        self._sim.run_until(lambda: self.all(kind), within_s, f"the probe to be sent {kind.__name__}", step_s=0.002)
+        self._sim.run_until(lambda: self.all(kind), within_s, f"the probe to be sent {kind}", step_s=0.002)
         return self.all(kind)[0]
 
     def ask(self, request):

@@ -8,8 +8,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A running reply is refused when its phone changes link](running-reply-is-refused.md) | open | a second checker, on a hub held to two cores |
-| [A repeated resume loses the turn that is being checked](repeated-resume-loses-its-turn.md) | open | [the eleventh check of the promises](../promise-checks.md#the-eleventh-check-of-050) |
 | [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
@@ -39,6 +37,8 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [A running reply is refused when its phone changes link](running-reply-is-refused.md) | fixed | a second checker, on a hub held to two cores |
+| [A repeated resume loses the turn that is being checked](repeated-resume-loses-its-turn.md) | fixed | [the eleventh check of the promises](../promise-checks.md#the-eleventh-check-of-050) |
 | [Notices that keep changing keep a cell from its home](notices-keep-a-cell-from-home.md) | fixed | `chaos`, seed 384 of the fleet `notices` |
 | [A draining server can call itself drained while the record lists it](drained-server-is-listed-unawares.md) | fixed | `chaos`, seed 41000219 |
 | [The garbage collector could stop a server during an expiry](collector-stops-an-expiry.md) | fixed | `chaos`, seed 60000969 |

@@ -104,7 +104,7 @@ The independent check's `full-pool` was run with seed 42 and only rolling restar
 | da24bfea | 12 | One, of 2.39 s | Not traced |
 | b47b73c2 | 6 | One, of 2.32 s | The phone repeated an older resume while its session was starting, and so went to the back of the round. Mended in dd9942e7. |
 | dd9942e7 | 6 | Two, the first of 2.16 s | That phone had repeated a resume just before the move, so the last primary handed on too short a wait. Mended in 4ea579e2. |
-| 4ea579e2 | 6 | One, of 2.21 s | The phone changed links three times in a second, and its session was started again four times. Each start drops a turn that is under way. [That is open](repeated-resume-loses-its-turn.md). With seed 125 at 78678fd8, such a phone waited 2.40 s. |
+| 4ea579e2 | 6 | One, of 2.21 s | The phone changed links three times in a second, and its session was started again four times. Each start drops a turn that is under way. [That has been mended](repeated-resume-loses-its-turn.md). With seed 125 at 78678fd8, such a phone waited 2.40 s. |
 
 The second has the same shape as the wait of 1.1 s and 1.2 s above. `tests/sim/test_handed_riders.py` has both that were mended.
 In the simulator at b47b73c2, 50 fresh fleets with batches of 100 to 300 ms had no wait over 1.84 s. Four of them had not moved after 25 s.

@@ -1,23 +1,57 @@
 # A running reply is refused when its phone changes link
 
-State: open
+State: fixed
 
 Found by: a second checker, on [a hub held to two cores](hub-on-two-cores.md)
 
-## How it shows
+## How it showed
 
 At 738804b7, in a run of 45 s with no fault or handover, six admitted replies were refused 14 s in, with "another link holds this phone's seat". Their phones asked again, and no wait passed 1.23 s.
 But Resume allows only new sessions to be refused, and the app is told of the refusal. The 270 stations had 1,951 refusals with that reason; how many were of admitted replies was not recorded.
 
-An earlier run on two cores failed the same checker, whose reason was not kept. It was probably this.
+`draftcell check` had no rule against refusing an admitted session, so it passed the run.
 
-## What is known of the cause
+## What caused it
 
-A request may be [half a minute late](../late-messages.md), so one on an older link must prove that it is current. The server asks for that proof with a refusal. It also refuses a link that loses its seat to another.
-Which of the two these phones met was not traced.
+`Refuse` was the only way to make a phone repeat a request, so ten paths sent it to replies that had begun:
 
-`draftcell check` has no rule against refusing an admitted session, so it passed the run.
+| The reply | Reasons |
+| --- | --- |
+| Must prove that its request is [not half a minute old](../late-messages.md) | Another link has the seat; two cells have different texts |
+| Loses its seat | To another link; to another cell; for silence |
+| Cannot go on yet | No room; no verifier of its model; a doubt; an old cell that has not answered; an overdrawn account |
 
-## The test
+Which of the two paths with that reason those six phones met was not traced.
 
-`test_a_running_reply_that_goes_back_to_an_older_link_is_not_refused` in `tests/sim/test_repeated_resumes.py`, which is expected to fail.
+## The options
+
+| Option | Why not, or why |
+| --- | --- |
+| The client tells its app nothing | The wire still breaks the promise, and phones of 0.4.0 still report it. |
+| A message with a new tag | Released phones close the link, so each would first have to say that it knows the tag, through relays too. |
+| An empty ack, as in a long prefill | It is a sign of progress, so an app's patience would never run out. |
+| Silence | A phone repeats only after 3 s, and never if it thinks that it has its seat. |
+| Take the answer to a ping as proof | Spare links answer too, so the seat would go to a link that the phone has left. |
+| An empty ack that leaves a gap | Chosen. Every released phone then resumes, unless it has a resume unanswered, and tells its app nothing. |
+
+Only the last was built.
+
+## The fix
+
+That ack is called `Wait`, and has the reason in a further field. Only an ask is ever refused.
+
+- A resume that cannot go on is held, and the primary tries it again when the phone would have. That lasts for 30 s, within which a phone repeats it.
+- A link that must prove itself is pinged, and sent `Admit` and `Wait`. Its next resume follows the pong, so the proof is as before. It takes a round trip, where it took 0.3 s more.
+- A link that loses its seat is sent `Wait`. Two live apps with one session pass the seat at most four times a second, and both get the whole reply.
+- A phone whose ask is refused just after another link has admitted it resumes at once.
+
+`draftcell check`, and so the simulator, now fails a run in which an admitted session is refused. Histories record each `wait`, and the 2 s and 5 s count through it.
+
+## What it costs
+
+Where two cells have different texts that both fit the phone's hash, an `Admit` would end the move. So that proof waits for the phone's own repeat, after 3 s or more.
+A phone of 0.4.0 that runs out of patience in mid-reply no longer learns the reason. It can also still report the refusal of an ask that another primary's late `Admit` has overtaken, which no server can know of.
+
+## The tests
+
+`tests/sim/test_repeated_resumes.py`, partly with phones that take `Wait` for an ack, and a script in `tests/vectors/acks.json`.

@@ -121,6 +121,7 @@ PLANTED = {
     "swapped tokens": (changed(Ack, 3, tokens=[RIGHT[7], RIGHT[6]]), {"exact"}),
     "another phone's ack": ([*honest(), Ack(5, 1, "s0", 0, RIGHT[:1])], {"exact"}),
     "a wrong stored token": (changed(Stored, 0, tokens=[*RIGHT[:37], 7]), {"exact"}),
+    "a refusal of an admitted reply": ([*honest(), Refuse(5, 1, "s1")], {"resume"}),
     "a gap": (changed(Ack, 3, position=7, tokens=RIGHT[7:8]), {"saved"}),
     "a shown token lost": (changed(Stored, 0, tokens=RIGHT[:37]), {"saved"}),
     "a session lost": ([event for event in honest() if event != Stored(21, "s0", RIGHT[:38])], {"saved"}),

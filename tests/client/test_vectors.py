@@ -65,4 +65,4 @@ def test_the_protocol_pages_examples_are_true():
         data = bytes.fromhex(in_hex)
         fields = ["session" if isinstance(field, bytes) else field for field in msgspec.msgpack.decode(data)]
         assert fields == json.loads(written.replace("session", '"session"'))
-        msgspec.msgpack.decode(data, type=wire.FromPhone | wire.ToPhone)
+        (wire.from_phone if fields[0] < 16 else wire.to_phone).decode(data)

@@ -10,7 +10,7 @@ from draftcell.control.policies import make_controller
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.phone import Refuse
+from draftcell.protocol.phone import Wait
 from draftcell.settings import CellSettings, ControlSettings
 
 
@@ -63,8 +63,8 @@ def test_a_phone_that_never_sends_its_heavy_draft_loses_its_seat():
     probe = Probe(sim)
     probe.ask(LONG)
     sim.run_for(SEAT_KEPT_S + 1)
-    assert not probe.all(Refuse)
-    assert "silent" in probe.wait_for(Refuse, within_s=12).reason
+    assert not probe.all(Wait)
+    assert "silent" in probe.wait_for(Wait, within_s=12).reason
 
 
 @pytest.mark.parametrize("weakest", [0.015, 0.002])

@@ -23,6 +23,7 @@ from .record import (
     Violation,
     doubt_of,
     is_relayed,
+    is_wait,
     own_ticket,
     vouch_of,
 )
@@ -362,6 +363,11 @@ class RecordCheck:
         if tag == ADMIT and ticket >= 2**30:
             self._own_tickets[phone, ticket] = own_ticket(ticket, b64decode(fields[1]))
         session = self._tickets.get((phone, self._own_tickets.get((phone, ticket), ticket)))
+        if is_wait(event["message"]):
+            if link.doubt and session:
+                self._refused_in_doubt(phone, ticket, session)
+            link.doubtful[ticket] += filter(None, [self._take_request(link, ticket)])  # a later one may replace it
+            return
         if tag == ACK and event.get("size", 0) % ACK_BYTES:
             self._broken("padding", f"{who} got an ack of {event['size']} bytes")
         if tag in (ADMIT, ACK) or (tag == ERROR and fields[1] == "unknown_session"):

@@ -8,7 +8,7 @@ import aiohttp
 from msgspec import msgpack
 
 from .credentials import trust
-from .record import ADMIT, ASK, ERROR, HELLO, REFUSE, RESUME
+from .record import ADMIT, ASK, ERROR, HELLO, REFUSE, RESUME, is_wait
 
 ANSWER_S = 4
 
@@ -19,7 +19,7 @@ async def _call(socket, message):
     async with asyncio.timeout(ANSWER_S):
         while (frame := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
             tag, ticket, *fields = msgpack.decode(frame.data)
-            if tag in (ADMIT, REFUSE, ERROR) and ticket == message[1]:
+            if (tag in (ADMIT, REFUSE, ERROR) or is_wait([tag, ticket, *fields])) and ticket == message[1]:
                 return fields[0] if tag == ADMIT else None
     raise ConnectionError
 

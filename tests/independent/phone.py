@@ -24,6 +24,7 @@ from .record import (
     STATUS,
     doubt_of,
     is_relayed,
+    is_wait,
     own_ticket,
 )
 from .target import follow, text_hash
@@ -341,6 +342,9 @@ class Phone:
             if link is self.primary:
                 self.retry_at = None
             elif link.epoch == self.epoch:  # a request has taken the seat by another way
+                self.request()
+        elif is_wait(message):
+            if link is self.primary and self.retry_at is None:
                 self.request()
         elif tag == ACK and not self.admitted and not fields[2]:  # prefill is advancing
             self.retry_at = time.monotonic() + 3

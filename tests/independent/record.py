@@ -15,6 +15,10 @@ def is_relayed(status_fields):
     return status_fields[7:8] == [True]
 
 
+def is_wait(message):
+    return message[0] == ACK and message[2:4] == [65535, []]
+
+
 def doubt_of(status_fields):
     return sum(status_fields[8:9])
 

@@ -108,7 +108,7 @@ def test_a_dear_grammar_does_not_hold_back_a_resume_that_needs_a_new_seat(dear):
     again = Probe(sim)
     again.resume(request, len(probe.tokens()))
     again.wait_for(wire.Admit)
-    assert not again.all(wire.Refuse)
+    assert not again.all(wire.Refuse | wire.Wait)
 
 
 def test_a_request_that_was_dear_to_vet_does_not_hold_back_its_own_resume(monkeypatch):
@@ -119,7 +119,7 @@ def test_a_request_that_was_dear_to_vet_does_not_hold_back_its_own_resume(monkey
     again = Probe(sim)
     again.resume(request, len(probe.tokens()))
     again.wait_for(wire.Admit)
-    assert not again.all(wire.Refuse)
+    assert not again.all(wire.Refuse | wire.Wait)
     again.send(wire.Ask(2, wire.Request("cheap", 1, 1)))
     assert again.wait_for(wire.Refuse).reason == TOO_OFTEN
 

@@ -133,7 +133,7 @@ def test_a_rider_who_comes_back_gets_the_text_that_it_was_shown_elsewhere(says_h
     sim.run_for(1)
     shown = first.tokens()
     second = resume(sim, shown, cell=1, from_cell=0)
-    first.wait_for(wire.Refuse)
+    first.wait_for(wire.Wait)
     first.resume(LONG, len(shown))
     sim.run_for(2)
     shown += second.tokens()
@@ -145,7 +145,7 @@ def test_a_rider_who_comes_back_gets_the_text_that_it_was_shown_elsewhere(says_h
     text_hash = hash_of(array("I", shown)) if says_hash else None
     back.send(move := wire.Resume(1, wire.session_id("probe", LONG), len(shown), 0, 1, text_hash))
     if not says_hash:  # it fits both texts, so the link must show that it is current
-        sim.run_for(back.wait_for(wire.Refuse).retry_ms / 1000)
+        back.wait_for(wire.Wait)
         back.send(move)
     back.wait_for(wire.Ack)
     sim.run_for(1)

@@ -297,7 +297,7 @@ def test_a_phone_whose_session_only_the_missing_server_has_keeps_its_share_until
     for repair in repairs[:3]:
         repair()
     refused_s = sim.now_s
-    while len({row["phone"] for row in events(sim, "refuse", refused_s)}) < 6:
+    while len({row["phone"] for row in events(sim, "wait", refused_s)}) < 6:
         assert len(sim.stations[0].table.shares) == 6 and sim.now_s < refused_s + 6
         sim.run_for(0.01)
 

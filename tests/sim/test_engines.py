@@ -156,10 +156,10 @@ def test_a_reply_whose_engine_has_gone_is_readable_and_goes_on_when_that_returns
     probe.send(wire.Leave())
     switching.switch(sim, new(sim))
     (probe := Probe(sim)).resume(REQUEST, 0)
-    assert "no verifier in reach" in probe.wait_for(wire.Refuse).reason  # once the cell has looked for one
+    assert "no verifier in reach" in probe.wait_for(wire.Wait).reason  # once the cell has looked for one
     for asking in lambda each: each.send(wire.Ask(1, REQUEST)), lambda each: each.resume(REQUEST, 0):
         asking(probe := Probe(sim))
-        assert "no verifier in reach" in probe.wait_for(wire.Refuse).reason
+        assert "no verifier in reach" in probe.wait_for(wire.Refuse | wire.Wait).reason
         assert (saved := probe.tokens()) and saved == target_reply(OLD, REQUEST)[: len(saved)]
     assert any("their engine" in each.text for each in sim.primary().node.concerns())
     assert flowing(sim) == {0, 1}
@@ -203,7 +203,7 @@ def moved_far(verifier, lend, monkeypatch):
 def test_a_rider_takes_a_pilots_reply_to_a_station_far_from_its_verifiers(verifier, lend, monkeypatch):
     _, shown, probe = moved_far(verifier, lend, monkeypatch)
     probe.finish(120)
-    assert shown + probe.tokens() == target_reply(NEW, REQUEST) and not probe.all(wire.Refuse)
+    assert shown + probe.tokens() == target_reply(NEW, REQUEST) and not probe.all(wire.Refuse | wire.Wait)
 
 
 def test_such_a_reply_goes_on_through_a_failover_there(monkeypatch):
@@ -214,7 +214,7 @@ def test_such_a_reply_goes_on_through_a_failover_there(monkeypatch):
     shown, probe = shown + probe.tokens(), Probe(sim, cell=5)
     probe.resume(REQUEST, len(shown))
     sim.run_for(3)
-    assert len(probe.tokens()) > 5 and not probe.all(wire.Refuse)
+    assert len(probe.tokens()) > 5 and not probe.all(wire.Refuse | wire.Wait)
 
 
 def test_a_phone_is_given_only_an_engine_with_its_tokenizer(monkeypatch):

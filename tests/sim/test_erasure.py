@@ -269,7 +269,7 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
         sim.faults.cut([("s0", "s1")])
     moved = Probe(sim, cell=1)
     moved.resume(FINISHED, 0, from_cell=0)
-    moved.wait_for(wire.Error if primary_answers else wire.Refuse)
+    moved.wait_for(wire.Error if primary_answers else wire.Wait)
     assert (moved.tokens(), holders(sim)) == ([], [])
 
 

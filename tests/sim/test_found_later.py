@@ -91,7 +91,7 @@ def test_a_rider_who_moves_in_takes_the_cache_from_requests_that_are_not_yet_adm
     moved = Probe(sim, cell=3)
     moved.resume(request, len(rider.tokens()), from_cell=0)
     sim.run_until(lambda: moved.tokens() or moved.all(wire.Refuse), 5, "an answer")
-    assert not moved.all(wire.Refuse)
+    assert not moved.all(wire.Refuse | wire.Wait)
     assert sum(bool(newcomer.all(wire.Refuse)) for newcomer in newcomers) == 1
 
 

@@ -108,4 +108,4 @@ def test_a_short_turn_follows_a_long_one_and_a_long_one_resumes_after_its_seat_i
     probe.ask(wire.Request("And on Sundays?", 0, 5))
     probe.resume(long, 0)
     sim.run_for(1)
-    assert not probe.all(wire.Refuse)
+    assert not probe.all(wire.Refuse | wire.Wait)

@@ -178,4 +178,4 @@ def test_a_handed_rider_that_resumes_on_a_new_link_is_not_challenged():
     sim.run_for(0.3)
     (again := Probe(sim)).resume(LONG, 1)
     sim.run_for(0.2)
-    assert again.all(wire.Admit) and not again.all(wire.Refuse)
+    assert again.all(wire.Admit) and not again.all(wire.Refuse | wire.Wait)

@@ -74,7 +74,7 @@ def test_a_late_resume_of_the_same_session_does_not_take_its_tokens_away():
     assert still_flows(sim, live)
 
 
-def test_a_link_that_loses_its_seat_before_its_admission_is_saved_hears_the_refusal_last():
+def test_a_link_that_loses_its_seat_before_its_admission_is_saved_is_told_so_last():
     """An admission that came after it would cancel the phone's retry."""
     sim = running(1, hardware=Hardware(sync_s=0.2))
     first, second = Probe(sim), Probe(sim)
@@ -83,7 +83,7 @@ def test_a_link_that_loses_its_seat_before_its_admission_is_saved_hears_the_refu
     sim.run_for(0.03)
     second.resume(LONG, 0)
     sim.run_for(1.5)
-    assert isinstance(first.all(wire.Admit | wire.Refuse)[-1], wire.Refuse)
+    assert isinstance(first.all(wire.Admit | wire.Wait)[-1], wire.Wait)
 
 
 def test_a_link_whose_session_moves_to_a_newer_link_is_told_to_ask_again():
@@ -91,7 +91,7 @@ def test_a_link_whose_session_moves_to_a_newer_link_is_told_to_ask_again():
     first = Probe(sim)
     first.ask(LONG)
     Probe(sim).resume(LONG, 0)
-    assert first.wait_for(wire.Refuse).ticket == 1
+    assert first.wait_for(wire.Wait).ticket == 1
 
 
 def test_late_hellos_do_not_close_the_link_that_is_in_use():

@@ -81,7 +81,7 @@ def test_a_phone_that_has_not_left_after_all_is_told_to_resume():
     sim = fleet()
     first = begin(sim)
     resume(Probe(sim, cell=4), [], from_cell=0)
-    first.wait_for(wire.Refuse)
+    first.wait_for(wire.Wait)
     had = first.tokens()
     resume(first, had)
     sim.run_for(1)
@@ -109,7 +109,7 @@ def test_a_cell_does_not_go_on_from_its_own_older_copy_while_the_last_cell_is_si
     shown += leave(sim, second)
     heal = part(sim)
     back = resume(Probe(sim), [], from_cell=4)
-    assert "cell 4 has not answered" in back.wait_for(wire.Refuse).reason
+    assert "cell 4 has not answered" in back.wait_for(wire.Wait).reason
     assert not back.all(wire.Admit)
     heal()
     sim.run_for(3)
@@ -134,7 +134,7 @@ def test_a_cell_that_went_on_with_nobody_reading_gives_way_when_the_rider_return
     shown = early + leave(sim, second)
     assert not agree(held(sim, 0), shown)
     back = resume(Probe(sim), early, from_cell=4)
-    sim.run_for(back.wait_for(wire.Refuse).retry_ms / 1000)
+    back.wait_for(wire.Wait)
     resume(back, early, from_cell=4).wait_for(wire.Ack)
     assert (early + back.tokens())[: len(shown)] == shown
 
@@ -160,7 +160,7 @@ def test_a_move_that_tcp_delivers_late_replaces_no_text_although_its_link_had_an
     sim.run_for(1)
     leave(sim, unread)
     late = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(late.wait_for(wire.Refuse).retry_ms / 1000)
+    late.wait_for(wire.Wait)
     current = resume(Probe(sim, cell=4), early)
     sim.run_for(1)
     shown = early + leave(sim, current)
@@ -212,7 +212,7 @@ def test_naming_another_cell_tells_a_phone_nothing_of_anothers_session(old_cell_
             sim.run_for(1.5)
             answers.append([message for message in guess.heard if not isinstance(message, wire.Status)])
         assert answers[-1] == answers[-2] != []
-    assert not owner.all(wire.Refuse)
+    assert not owner.all(wire.Refuse | wire.Wait)
 
 
 def without_cell_0(sim):
@@ -233,7 +233,7 @@ def test_a_move_from_a_cell_that_is_out_of_the_fleet_file_waits_for_it():
     whole = without_cell_0(sim)
     moved = resume(Probe(sim, cell=4), early + away.tokens(), from_cell=0)  # the last acks were lost
     sim.run_for(2)
-    assert moved.all(wire.Refuse) and not moved.all(wire.Admit | wire.Error)
+    assert moved.all(wire.Wait) and not moved.all(wire.Refuse | wire.Admit | wire.Error)
     sim.reload(whole)
     sim.run_until(sim.serving, 5, "the cell to be served again")
     resume(moved, [], from_cell=0).wait_for(wire.Ack)

@@ -174,7 +174,7 @@ def test_a_long_prompt_is_slower_to_start_and_costs_nobody_a_turn():
     probe.wait_for(wire.Admit, within_s=15)
     assert sim.now_s - since_s > 3.8
     sim.run_until(probe.tokens, 2, "its first token")
-    assert not probe.all(wire.Refuse)
+    assert not probe.all(wire.Refuse | wire.Wait)
     assert longest_wait_s(sim, since_s) < 1.7
 
 
@@ -244,7 +244,7 @@ def test_replies_that_were_given_up_do_not_keep_the_others_out_of_a_small_cache_
     back = Probe(sim)
     back.resume(request, 0)
     sim.run_until(back.tokens, 2, "the reply to go on")
-    assert not back.all(wire.Refuse)
+    assert not back.all(wire.Refuse | wire.Wait)
 
 
 def test_a_session_that_has_no_token_yet_keeps_its_warm_text_through_a_failover():

@@ -1,14 +1,34 @@
 """A phone may repeat a resume at any time, as it does at each change of link."""
 
 import pytest
-from simulated import LONG, Probe, fleet
+from simulated import LONG, Probe, events, fleet, flowing, running, target
 
+from draftcell.engine.seating.holds import HELD_S
 from draftcell.protocol import phone as wire
 
-KNOWN = pytest.mark.xfail(strict=True, reason="journal/bugs/repeated-resume-loses-its-turn.md")
+SHORT = wire.Request(LONG.prompt, 1, 200)
 
 
-@pytest.mark.parametrize("batch_ms", [30, pytest.param(500, marks=KNOWN)])
+class Obedient(Probe):
+    """It resumes whenever it is told that it has no seat."""
+
+    text = ()
+
+    def received(self, data):
+        super().received(data)
+        if isinstance(message := self.heard[-1], wire.Ack):
+            self.text = [*self.text[: message.position], *message.tokens]
+        elif isinstance(message, wire.Wait):
+            self.resume(SHORT, len(self.text))
+
+
+@pytest.fixture(params=["today's phones", "phones of 0.4.0"])
+def any_phones(request, monkeypatch):
+    if "0.4.0" in request.param:  # they take a `Wait` for an ack
+        monkeypatch.setattr(wire.to_client, "decode", wire.to_client._decode)
+
+
+@pytest.mark.parametrize("batch_ms", [30, 500])
 def test_a_phone_that_repeats_its_resume_still_gets_tokens(batch_ms):
     def held():
         return max((ack.position + len(ack.tokens) for ack in probe.all(wire.Ack)), default=0)
@@ -23,7 +43,6 @@ def test_a_phone_that_repeats_its_resume_still_gets_tokens(batch_ms):
     assert held() >= 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/running-reply-is-refused.md")
 def test_a_running_reply_that_goes_back_to_an_older_link_is_not_refused():
     sim = fleet({"max_batch": 8, "fixed_ms": 30}, {"count": 1})
     sim.run_for(15)
@@ -33,3 +52,65 @@ def test_a_running_reply_that_goes_back_to_an_older_link_is_not_refused():
     older.resume(LONG, 0)
     sim.run_for(1)
     assert not older.all(wire.Refuse)
+
+
+def test_an_older_link_has_the_reply_back_within_two_round_trips():
+    sim = running(1, fixed_ms=30, for_s=2)
+    older = Obedient(sim)
+    sim.run_for(0.2)
+    (newer := Probe(sim)).ask(SHORT)
+    older.resume(SHORT, 0)
+    sim.run_until(lambda: older.text, 0.15, "tokens on the older link", step_s=0.01)
+    older.finish()
+    assert older.text == target(SHORT) and not older.all(wire.Refuse) + newer.all(wire.Refuse)
+
+
+def test_two_live_apps_with_one_session_take_turns_and_both_get_the_reply_at_its_usual_pace():
+    sim = running(1, fixed_ms=30, for_s=2)
+    apps = Obedient(sim), Obedient(sim)
+    apps[0].ask(SHORT)
+    apps[1].resume(SHORT, 0)
+    sim.run_for(7)
+    for app in apps:
+        assert app.text == target(SHORT) and not app.all(wire.Refuse) and len(app.all(wire.Wait)) < 30
+        app.heard.clear()
+    sim.run_for(1)
+    assert not any(app.all(wire.Answer) for app in apps)
+
+
+def test_a_phone_whose_seat_a_late_resume_takes_has_it_back_at_once(any_phones):
+    sim = running({"count": 1, "reply_tokens": 3000}, for_s=3)
+    session = sim.riders[0].phone.session
+    (late := Probe(sim, name="0")).send(wire.Resume(session.ticket, session.id, 0))
+    late.wait_for(wire.Wait, within_s=0.6)
+    assert flowing(sim, 0.5) == {0} and not events(sim, "refuse")
+    sim.conclude()
+
+
+def apart():
+    sim = running({"count": 2, "reply_tokens": 3000}, {"cell": 4, "count": 1}, servers=8, for_s=3)
+    return sim, sim.faults.cut([(f"s{a}", f"s{b}") for a in range(8) for b in range(8) if (a < 4) != (b < 4)])
+
+
+def test_a_rider_whose_old_cell_is_slow_to_answer_waits_and_is_not_refused(any_phones):
+    sim, heal = apart()
+    sim.move(0, 4)
+    sim.run_for(1.5)
+    heal()
+    assert 0 in flowing(sim) and not events(sim, "refuse")
+    assert sim.primary(4).node.cells[4].meter.refusals["other"]
+    sim.conclude()
+
+
+@pytest.mark.parametrize(("cut_s", "served"), [(3, True), (HELD_S + 2, False)])
+def test_a_resume_is_tried_again_until_its_phone_would_have_repeated_it(cut_s, served):
+    sim, heal = apart()
+    Probe(sim).ask(LONG)
+    (moved := Probe(sim, cell=4)).resume(LONG, 0, from_cell=0)
+    sim.run_for(cut_s)
+    told = len(moved.all(wire.Wait))
+    sim.run_for(2)
+    assert told > 0 and (len(moved.all(wire.Wait)) > told) == served
+    heal()
+    sim.run_for(5)
+    assert bool(moved.tokens()) == served

@@ -70,7 +70,7 @@ def test_a_phone_keeps_its_share_when_another_cell_asks_for_its_session_by_an_ol
     probe.ask(LONG)
     since_s = sim.now_s
     Probe(sim, cell=1).resume(LONG, 0, from_cell=0)
-    probe.wait_for(wire.Refuse)
+    probe.wait_for(wire.Wait)
     sim.run_for(5)
     assert "probe" in sim.stations[0].table.shares
     assert not [row for row in events(sim, "shares", since_s) if row["cell"] == 0 and row["set"].get("probe") == 0]

@@ -71,7 +71,7 @@ class Doubted(History):
             assert self.text[: len(shown)] == shown
             return "served"
         self.text = shown
-        return errors[0] if errors else "wait" if probe.all(wire.Refuse) else None
+        return errors[0] if errors else "wait" if probe.all(wire.Wait if position else wire.Refuse) else None
 
     def keeps_waiting(self, for_s, **keys):
         for _ in range(for_s):
@@ -187,7 +187,7 @@ def only_the_missing_server_has_her_admission():
     history = Doubted().lose(blank=True)
     probe = Probe(history.sim)
     probe.send(wire.Resume(1, SESSION, 0, vouch=probe.wait_for(wire.Status).doubt))
-    probe.wait_for(wire.Refuse)
+    probe.wait_for(wire.Wait)
 
 
 def a_rider_waits_for_longer_than_the_retention(power_cut=False):
@@ -264,7 +264,7 @@ def another_phone_cannot_tell_that_a_session_exists():
     assert history.request(vouch=True) == "served"
     probe = Probe(history.sim, name="eve")
     probe.send(wire.Resume(1, SESSION, 0))
-    probe.wait_for(wire.Refuse)
+    probe.wait_for(wire.Wait)
 
 
 def one_cell_of_two_in_doubt(cell):

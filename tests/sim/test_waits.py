@@ -71,7 +71,7 @@ def test_a_rider_who_moves_to_a_cache_that_is_full_of_guests_is_checked_where_it
     moved = Probe(sim, cell=1)
     moved.resume(request, 0, from_cell=4)
     sim.run_for(3)
-    assert len(moved.tokens()) > 5 and not moved.all(wire.Refuse)
+    assert len(moved.tokens()) > 5 and not moved.all(wire.Refuse | wire.Wait)
 
 
 @pytest.mark.parametrize("policy", ["fifo", "tetris", "naive"])

@@ -121,7 +121,7 @@ def test_a_link_that_is_not_read_keeps_its_seat_and_one_far_ahead_is_closed():
     for _ in range(4):
         probe.send(junk)
     sim.run_for(25)
-    assert not probe.all(wire.Refuse)
+    assert not probe.all(wire.Refuse | wire.Wait)
     assert probe.tokens() == target(LONG)[: len(probe.tokens())]
     assert len(probe.tokens()) > 12
     assert sim.primary().name == "s0"

@@ -107,6 +107,7 @@ export class Session extends EventTarget {
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
     else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
     else if (!fromPrimary) return;
+    else if (message.type === "Wait") this.#wait(message);
     else if (message.type === "Refuse") this.#refuse(message);
     else if (message.code === "missing_text") this.#askWithMore();
     else if (message.type === "Error") this.end({ error: new PhoneError(message.code, message.message) });
@@ -160,6 +161,13 @@ export class Session extends EventTarget {
       from_cell: cell === this.#cell ? null : cell,
       ...(final.length > 0 && { text_hash: crc32(final.flatMap(littleEndian)) }),
     };
+  }
+
+  #wait({ reason }) {
+    if (this.#askAt === null) return this.ask();
+    this.refusal = reason;
+    this.#repeats = 1;
+    this.#refused = true;
   }
 
   #refuse({ retry_ms, reason }) {

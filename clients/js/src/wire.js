@@ -64,6 +64,8 @@ const files = checked("a map of files", (value) => Object.values(value).every(([
 
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 const VOUCH = { vouch: count };
+/** An `Ack` at this position is a `Wait`. */
+const NOWHERE = 65535;
 
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }, { relays: bool }],
@@ -97,6 +99,7 @@ const MESSAGES = [
   ],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
+  [18, "Wait", { ticket: count, position: count, tokens, finish: count, stamp: count, order, reason: str }],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
   [20, "Error", { ticket: count, code: str, message: str }],
   [24, "Prefixes", { version: wide, texts }],
@@ -129,7 +132,7 @@ export function pack({ position, tokens, follows, shape }) {
 /** Throws unless the bytes hold a known message with every field, as servers send them. */
 export function decode(bytes) {
   const [first, ...fields] = array.read(decoder.decode(bytes));
-  const known = MESSAGES.find(({ tag }) => tag === narrow(first));
+  const known = MESSAGES.find(({ tag, type }) => tag === narrow(first) && !(type === "Ack" && fields[1] === NOWHERE));
   if (!known) throw new TypeError(`no message has the tag ${first}`);
   return { type: known.type, ...known.read(fields) };
 }

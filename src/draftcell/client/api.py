@@ -14,7 +14,7 @@ from draftcell.client.credential import Renewable, TokenSource
 from draftcell.client.errors import ClientError, DeniedError, RefusedError, UnavailableError
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
-from draftcell.client.session import Listener
+from draftcell.client.session import ANSWER_WITHIN_S, Listener
 from draftcell.client.station import find_station
 from draftcell.client.tls import system_tls
 from draftcell.models.base import Drafter, RankedDrafter
@@ -160,6 +160,9 @@ class Reply(Listener):
         self._refused_s += retry_s
         if self._session.id is None and self._refused_s > self._seat_within_s:
             self.cancel(self._refusal)
+
+    def held(self, reason: str) -> None:
+        self._refusal = RefusedError(reason, ANSWER_WITHIN_S)
 
     def advanced(self) -> None:
         self.progressed()

@@ -26,11 +26,10 @@ from draftcell.protocol.phone import (
     Ack,
     Admit,
     Alive,
-    Error,
+    Answer,
     Kept,
     Posted,
     Prefixes,
-    Refuse,
     Status,
     encode,
     to_client,
@@ -73,7 +72,7 @@ class Owner(Protocol):
     def switched(self) -> None:
         """There is a new primary link or epoch, which knows nothing of what was sent before."""
 
-    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None: ...
+    def answered(self, message: Answer, by_primary: bool) -> None: ...
 
     def offered(self, texts: Prefixes | Posted) -> None: ...
 

@@ -20,14 +20,12 @@ from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import (
     VERSION,
     Ack,
-    Admit,
-    Error,
+    Answer,
     Hello,
     Kept,
     Leave,
     Posted,
     Prefixes,
-    Refuse,
     Request,
     encode,
     handed_ticket,
@@ -225,7 +223,7 @@ class Phone:
         if session := self.session:
             session.switched()
 
-    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
+    def answered(self, message: Answer, by_primary: bool) -> None:
         session = self._latest
         if session is None or session.over:
             return

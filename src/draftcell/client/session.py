@@ -17,13 +17,14 @@ from draftcell.protocol.phone import (
     Ack,
     Admit,
     Alive,
+    Answer,
     Ask,
-    Error,
     Finish,
     NamingAdmit,
     Refuse,
     Request,
     Resume,
+    Wait,
     encode,
     encode_ask,
     encode_resume,
@@ -46,6 +47,9 @@ class Listener:
 
     def refused(self, reason: str, retry_s: float) -> None:
         """The session asks again after `retry_s`, unless it is cancelled."""
+
+    def held(self, reason: str) -> None:
+        """The session has been admitted, but cannot go on yet. The cell keeps trying."""
 
     def progressed(self) -> None:
         """The cell is prefilling for the session, which has to wait for that."""
@@ -106,6 +110,7 @@ class Session:
         self._next_ticket = next_ticket
         self._voucher = voucher
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
+        self._asking = False  # an ask has gone up, and no primary link has brought an admission since
         self._repeats = 0
         self._uploaded_by = 0.0  # on the slowest uplink
         self._quoter = quoter
@@ -143,13 +148,17 @@ class Session:
         if now - self._links.sent_at >= limits.ALIVE_EVERY_S - TICK_S:
             self._links.send(encode(self.draft.alive(now)))
 
-    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
+    def answered(self, message: Answer, by_primary: bool) -> None:
         if isinstance(message, Ack):
             self._take(message, by_primary)
         elif isinstance(message, Admit):
             self._admit(message, by_primary)
         elif not by_primary:
             return
+        elif isinstance(message, Wait):
+            self._wait(message.reason)
+        elif isinstance(message, Refuse) and self._asking and self.id is not None:
+            self._ask()  # an admission on another link has overtaken that ask
         elif isinstance(message, Refuse):
             retry_s = max(message.retry_ms / 1000, LEAST_RETRY_S)
             self._cancel_retry()
@@ -178,7 +187,7 @@ class Session:
         self.draft.unsend()
         now, vouch = self._clock.time(), self._vouch()
         if self.id is None:
-            ask = self._quoter.ask(self.ticket, self.request, self._misses)
+            ask, self._asking = self._quoter.ask(self.ticket, self.request, self._misses), True
             data = encode_ask(msgspec.structs.replace(ask, vouch=vouch))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
@@ -211,7 +220,7 @@ class Session:
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self.from_cell = None  # whichever server says so, this cell has saved the session
         if by_primary:
-            self._answer_by = None
+            self._answer_by, self._asking = None, False
             self._cancel_retry()
             self.draft.unsend()
         if self.id is None:
@@ -251,6 +260,13 @@ class Session:
             self._wait_on()
         if new:
             self._listener.advanced()
+
+    def _wait(self, reason: str) -> None:
+        if self._answer_by is None:
+            self._ask()
+        else:
+            self._links.flowing, self._repeats = True, 0
+            self._listener.held(reason)
 
     def _wait_on(self) -> None:
         """An empty ack ahead of the admission is a sign of progress, so the request need not go up again."""

@@ -95,17 +95,25 @@ class CellScheduler:
         if same := same and session.begins_with(resume.position, resume.text_hash):
             seat.ticket, seat.sent = resume.ticket, resume.position
         if same and seat.running:
-            self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
-            self._acks.write(seat, NO_DRAFT, now, stamp(now))
+            self.go_on(seat, connection, session, now)
         return same
+
+    def go_on(self, seat: Seat, connection: PhoneConnection, session: Session, now: float) -> None:
+        """Answer a resume of a running reply, and leave its turn alone. The turn's ack brings the next order."""
+        self.admit(connection, seat.ticket, session, seat.cached)
+        self._acks.write(seat, NO_DRAFT, now, stamp(now))
+
+    def admit(self, connection: PhoneConnection, ticket: int, session: Session, cached: int = 0) -> None:
+        """Answer a request that starts nothing."""
+        session.rank = self.primary.next_rank(session.rank)
+        self.primary.doubt.clear(session)
+        self.touch(session)
+        self.outbox.post(connection, _admit(ticket, session, cached))
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
         """Send what is saved of a session that can have no turn, and so takes no seat."""
         if lacked := session.tokens[resume.position :].tolist():
-            session.rank = self.primary.next_rank(session.rank)
-            self.primary.doubt.clear(session)
-            self.touch(session)
-            self.outbox.post(connection, _admit(resume.ticket, session, 0))
+            self.admit(connection, resume.ticket, session)
             self.outbox.post(
                 connection, Ack(resume.ticket, resume.position, lacked, session.finish, stamp(now), NO_DRAFT)
             )

@@ -17,6 +17,7 @@ NOTICE_MARK = "\ufdd2"  # in a request, this and a notice's version stand for it
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
 
 HANDED = 2**30  # the least ticket that a handover makes
+NOWHERE = 65_535  # a position beyond every reply
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
 StopString = Annotated[str, Meta(min_length=1, max_length=limits.MAX_STOP_CHARS)]
 Credential = Annotated[str, Meta(min_length=1, max_length=limits.MAX_CREDENTIAL_CHARS)]
@@ -290,7 +291,24 @@ class TreeAck(Ack, tag=18):
     order: TreeOrder
 
 
+class Wait(Message, tag=18, omit_defaults=False):
+    """An admitted reply has no seat on this link. The phone resumes, unless it has a resume unanswered there.
+
+    That is what any phone does about an ack that leaves a gap, so this is written as one, with a further field.
+    """
+
+    ticket: int
+    position: int = NOWHERE
+    tokens: list[int] = []
+    finish: Finish = Finish.NOT_YET
+    stamp: int = 0
+    order: Order = NO_DRAFT
+    reason: str = ""
+
+
 class Refuse(Message, tag=19):
+    """Only an ask is ever refused."""
+
     ticket: int
     retry_ms: int
     reason: str
@@ -347,17 +365,30 @@ class Kept(Message, tag=26):
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
 
 FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire | Look
-ToPhone = Status | Prefixes | Admit | Ack | Refuse | Error | Kept | Posted
+Answer = Admit | Ack | Wait | Refuse | Error
+ToPhone = Status | Prefixes | Answer | Kept | Posted
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
 
 encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
-to_phone: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(ToPhone)
-to_client: msgspec.msgpack.Decoder[ToPhone] = msgspec.msgpack.Decoder(
-    Status | Prefixes | NamingAdmit | TreeAck | Refuse | Error | Kept | Posted
-)
+
+
+class Reader:
+    """Decodes what a server sends, with its admissions and acks in these forms."""
+
+    def __init__(self, admit: type[Admit], ack: type[Ack]) -> None:
+        self._decode = msgspec.msgpack.Decoder(Status | Prefixes | admit | ack | Refuse | Error | Kept | Posted).decode
+
+    def decode(self, data: bytes) -> ToPhone:
+        message: ToPhone = self._decode(data)
+        if isinstance(message, Ack) and message.position == NOWHERE:
+            return msgspec.msgpack.decode(data, type=Wait)
+        return message
+
+
+to_phone, to_client = Reader(Admit, Ack), Reader(NamingAdmit, TreeAck)
 
 
 def encode_draft(draft: Draft) -> bytes:

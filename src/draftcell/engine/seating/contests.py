@@ -2,8 +2,8 @@
 
 TCP can deliver a request half a minute late, on a link that the phone has long given up. Tickets cannot order the two
 alone, since an app that restarts counts from 1 again. So a request takes a busy seat at once only if its link is the
-newer and its ticket is no lower. Any other link is pinged and then refused. A request that follows the answer to that
-ping was sent after it, so it is current. A link that was given up has only its backlog, and never answers.
+newer and its ticket is no lower. Any other link is pinged, and made to repeat its request. One that follows the answer
+to that ping was sent after it, so it is current. A link that was given up has only its backlog, and never repeats.
 """
 
 from dataclasses import dataclass
@@ -44,7 +44,7 @@ class Contests:
         self._challenges.pop(connection, None)
 
     def wins(self, connection: PhoneConnection, ticket: int, seat: Seat, holder: PhoneConnection) -> bool:
-        """If not, the connection has been challenged, and must be told to ask again after `PHONE_TRIP_S`."""
+        """If not, the connection has been challenged, and must be made to repeat its request."""
         newer = (ticket >= seat.ticket or seat.ticket >= HANDED) and connection.serial > holder.serial
         return (newer and connection not in self._challenges) or self.current(connection, (holder, seat.ticket))
 

@@ -75,7 +75,12 @@ class Seat:
 
     def attach(self, connection: PhoneConnection, session: Session, resume: Resume, until: float) -> None:
         self._move(STARTING)
-        self.connection, self.session, self.lost_at = connection, session, None
+        self.session, self.lost_at = session, None
+        self.follow(connection, resume, until)
+
+    def follow(self, connection: PhoneConnection, resume: Resume, until: float) -> None:
+        """Its acks now answer that request."""
+        self.connection = connection
         self.ticket, self.sent, self.from_cell, self.until = resume.ticket, resume.position, resume.from_cell, until
         if isinstance(resume, Handed):
             self.sent = 0

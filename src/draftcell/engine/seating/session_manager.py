@@ -15,6 +15,7 @@ from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError, UnknownNoticeError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S, Contests
+from draftcell.engine.seating.holds import Holds
 from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
@@ -33,6 +34,7 @@ from draftcell.protocol.phone import (
     Refuse,
     Request,
     Resume,
+    Wait,
     encode,
 )
 from draftcell.protocol.requests import TOO_LONG, unobeyed
@@ -78,6 +80,7 @@ class SessionManager:
         self._doubt = scheduler.primary.doubt
         self._migrations = migrations
         self._contests = Contests()
+        self._holds = Holds()
         self._composer = composer
         self._guard = guard
         self._prefill = scheduler.placement.prefill
@@ -110,6 +113,8 @@ class SessionManager:
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
             self._contests.asked(connection)
+            if isinstance(message, Resume):
+                self._holds.resumes[connection] = message, now
             if connection.grant.staff:
                 self._admission.note_staff(connection.phone, now)
             if isinstance(message, Ask) or not message.position:
@@ -159,7 +164,7 @@ class SessionManager:
         for retry in unread.values():
             retry(now)
         deferred, self._deferred = self._deferred, {}
-        for connection, message in deferred.items():
+        for connection, message in (deferred | self._holds.due(now)).items():
             self._request(connection, message, now)
         self.starts.advance(now)
         for migration in self._migrations.overdue(now):
@@ -183,8 +188,8 @@ class SessionManager:
                 self._free_silent(seat, now)
 
     def _free_silent(self, seat: Seat, now: float) -> None:
-        if seat.running and seat.connection is not None:
-            self._refuse(seat.connection, seat.ticket, (0, "the phone was silent, and its seat was freed"), now)
+        if seat.running:
+            self._dismiss(seat, "the phone was silent, and its seat was freed")
         if (seat.running or seat.interrupted) and (text := self._scheduler.placement.texts.get(seat.number)):
             text.entry.awaited = True
         self._free(seat, now)
@@ -194,8 +199,7 @@ class SessionManager:
         for engine in placement.needed_engines() if placement.foreign.any() else ():
             for number in (placement.engines == engine).nonzero()[0] if self._engines.lost(engine, now) else ():
                 seat = self._seats.by_number[number]
-                if seat.connection is not None:
-                    self._refuse(seat.connection, seat.ticket, (0, NO_ENGINE), now)
+                self._dismiss(seat, NO_ENGINE)
                 self._free(seat, now)
 
     def _free_overstayed(self, phone: str, now: float) -> bool:
@@ -248,7 +252,7 @@ class SessionManager:
         seat = self._seats.by_phone.get(phone)
         if seat is not None and seat.connection is not None and seat.session and seat.session.id == session_id:
             if not seat.session.finish:
-                self._send(seat.connection, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_CELL))
+                self._dismiss(seat, OTHER_CELL)
             self._vacate(seat, now)
 
     def fetched(self, answer: Fetched, now: float) -> None:
@@ -270,7 +274,7 @@ class SessionManager:
             theirs = None
         guessing = theirs and self._migrations.guesses(resume, theirs, seat)
         if guessing and not self._contests.current(connection, resume.session):
-            self._send(connection, Refuse(resume.ticket, int(PHONE_TRIP_S * 1000), MAYBE_LATE))
+            self._send(connection, Wait(resume.ticket, reason=MAYBE_LATE))  # until its phone repeats it
             return
         if piece := theirs and self._migrations.news(resume, theirs, seat):
             if not self._doubt.allows(connection.phone, resume, session_of(piece, piece.head) if piece.head else None):
@@ -445,7 +449,9 @@ class SessionManager:
             if not self._at_hand(session):
                 self._unread[connection] = partial(self._resume, connection, resume, new=new)
                 return
-            if self._contested(connection, ticket) or self._overdrawn(connection, ticket, session.id, request, now):
+            if self._contested(connection, ticket, session):
+                return
+            if self._overdrawn(connection, ticket, session.id, request, now):
                 return
             engine = None if session.tokens else self._engines.choose(connection.tokenizer)
             engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
@@ -474,12 +480,12 @@ class SessionManager:
             self._scheduler.outbox.post(connection, _missing(resume, session, gone_there))
 
     def _hold(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
-        """A request in doubt waits at its phone, which is told to ask again once the request is saved."""
+        """The phone is told of a doubt only once its request is saved."""
         self._doubt.hold(connection.phone, resume, now)
         retry_s, reason = doubted(connection.phone, now)
         connection.account.refused(retry_s, now)
         self._scheduler.meter.asks.queued(connection.phone, now + retry_s)
-        self._scheduler.outbox.post(connection, Refuse(resume.ticket, int(retry_s * 1000), reason))
+        self._scheduler.outbox.post(connection, self._put_off(connection, resume.ticket, (retry_s, reason), now))
 
     def _at_hand(self, session: Session) -> bool:
         """Whether the session's size is known. If not, it is counted off the loop, and only its own phone waits."""
@@ -525,14 +531,29 @@ class SessionManager:
         busy = seat.running or seat.state is STARTING
         return seat.connection if busy and seat.connection is not connection else None
 
-    def _contested(self, connection: PhoneConnection, ticket: int) -> bool:
+    def _contested(self, connection: PhoneConnection, ticket: int, session: Session | None = None) -> bool:
         """True if the request may be older than the one in the seat. The link has then been told to ask again."""
         seat = self._seats.by_phone.get(connection.phone)
         holder = seat and self._holder(seat, connection)
         if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
             return False
-        self._send(connection, Refuse(ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
+        self._ask_again(connection, ticket, session, OTHER_LINK)
         return True
+
+    def _ask_again(self, connection: PhoneConnection, ticket: int, session: Session | None, reason: str) -> None:
+        """Have the phone repeat its request, if it still uses this link. It repeats a resume once that is answered."""
+        if session is not None and connection in self._holds.resumes:
+            self._scheduler.admit(connection, ticket, session)
+            self._send(connection, Wait(ticket, reason=reason))
+        else:
+            self._send(connection, Refuse(ticket, int(PHONE_TRIP_S * 1000), reason))
+
+    def _dismiss(self, seat: Seat, reason: str) -> None:
+        """The seat is about to be taken from its link, which may be the one that the phone is using."""
+        if seat.connection is not None and seat.running:
+            self._send(seat.connection, Wait(seat.ticket, reason=reason))
+        elif seat.connection is not None:
+            self._ask_again(seat.connection, seat.ticket, seat.session, reason)
 
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats
@@ -543,8 +564,14 @@ class SessionManager:
             seat.retaken_at = now
         if holder is not None and seat.session is not session:
             self._send(holder, Error(seat.ticket, "replaced", "another session has taken this phone's seat"))
-        elif holder is not None:  # it may be the live one
-            self._send(holder, Refuse(seat.ticket, int(PHONE_TRIP_S * 1000), OTHER_LINK))
+        elif holder is not None:
+            self._dismiss(seat, OTHER_LINK)
+            connection.account.refused(PHONE_TRIP_S, now)  # or two live apps would pass the seat to and fro at once
+        connection.account.seated(session, resume.position, new, now)
+        if seat.job is not None and seat.session is session:  # starting afresh would throw its turn away
+            seat.follow(connection, resume, seats.served_s + SEAT_KEPT_S)
+            self._scheduler.go_on(seat, connection, session, now)
+            return
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
         start = self.starts.prepare(seat, session, waited_s, resume.position > 0, now)
@@ -552,7 +579,6 @@ class SessionManager:
         seat.staff = connection.grant.staff
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)
-        connection.account.seated(session, resume.position, new, now)
         seats.end_request(seat)  # which another link may have announced
         self._scheduler.meter.phones[seat.number] = seat.phone
         if session.tokens or session.finish:
@@ -577,12 +603,18 @@ class SessionManager:
             self._scheduler.meter.asks.left(connection.phone, connection)
         else:
             self._scheduler.meter.asks.queued(connection.phone, now + refusal[0])
-        self._send(connection, Refuse(ticket, int(refusal[0] * 1000), refusal[1]))
+        self._send(connection, self._put_off(connection, ticket, refusal, now))
+
+    def _put_off(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> Wait | Refuse:
+        if self._holds.hold(connection, now + refusal[0]):
+            return Wait(ticket, reason=refusal[1])
+        return Refuse(ticket, int(refusal[0] * 1000), refusal[1])
 
     def _withdraw(self, connection: PhoneConnection) -> None:
         self._announced.pop(connection, None)
         if (seat := self._uploading.pop(connection, None)) is not None:
             self._seats.end_request(seat)
+        self._holds.forget(connection)
         self._deferred.pop(connection, None)
         self._unread.pop(connection, None)
         self._vetting.asks.pop(connection, None)

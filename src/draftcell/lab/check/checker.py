@@ -111,6 +111,8 @@ class Checker:
             case events.Refuse():
                 if reply := self._reply(event):
                     self.tally.refused(reply, event.t, event.reason)
+                    if reply.admitted_s is not None:
+                        self.verdicts.broken("resume", event.t, f"{reply} was admitted, then refused: {event.reason}")
             case events.Leave():
                 self._stop_waiting(event.phone, event.t)
                 self.tally.left_s[event.phone] = event.t

@@ -39,7 +39,7 @@ class Greedy:
 
     def received(self, data: bytes) -> None:
         message = wire.to_phone.decode(data)
-        self.refusals += isinstance(message, wire.Refuse)
+        self.refusals += isinstance(message, wire.Refuse | wire.Wait)
         if isinstance(message, wire.Admit):
             self.admissions += 1
             if message.session not in self._sessions and len(self._sessions) < 2:

@@ -14,7 +14,7 @@ from draftcell.lab.phones.asking import asker_for
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.limits import PING_EVERY_S, PRIMARY_PINGS
-from draftcell.protocol.phone import Ack, Admit, Error, Refuse, Request, session_id
+from draftcell.protocol.phone import Ack, Answer, Request, session_id
 from draftcell.sessions.texts import digest
 
 # By then every server has given up a vanished phone's links. An hour's worth would use up this machine's ports.
@@ -36,7 +36,7 @@ class WatchedPhone(Phone):
     fresh = False  # the message that is being taken
     _acked_on: Line | None = None
 
-    def answered(self, message: Admit | Ack | Refuse | Error, by_primary: bool) -> None:
+    def answered(self, message: Answer, by_primary: bool) -> None:
         line = self.links.primary if by_primary and isinstance(message, Ack) else None
         self.fresh, self._acked_on = line is not None and line is self._acked_on, line
         super().answered(message, by_primary)
@@ -107,6 +107,9 @@ class Rider(Listener):
 
     def refused(self, reason: str, retry_s: float) -> None:
         self._note("refuse", session=self._session, retry_s=retry_s, reason=reason)
+
+    def held(self, reason: str) -> None:
+        self._note("wait", session=self._session, reason=reason)
 
     def acked(self, position: int, tokens: list[int]) -> None:
         epoch, fresh = (self.phone.links.epoch, self.phone.fresh) if self.phone else (0, False)

@@ -15,7 +15,7 @@ from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
-from draftcell.protocol.phone import Ack, Admit, Ask, Error, Hello, Refuse, Resume
+from draftcell.protocol.phone import Ack, Admit, Ask, Error, Hello, Refuse, Resume, Wait
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE
 
@@ -81,7 +81,7 @@ class Doubts:
                 trial.ledger.debts[cell][session] = debt._replace(length=length, last=last)
                 trial.watch.excuse(session)
 
-    def _denied(self, machine: Machine, hello: Hello, answer: Refuse | Error) -> None:
+    def _denied(self, machine: Machine, hello: Hello, answer: Wait | Refuse | Error) -> None:
         trial, resume = self._trial, self._resumes.get((hello.credential, answer.ticket))
         if resume is None or not resume.position:
             return

@@ -43,6 +43,7 @@ from draftcell.protocol.phone import (
     Resume,
     Status,
     ToPhone,
+    Wait,
     from_phone,
     handed_ticket,
     session_id,
@@ -71,7 +72,7 @@ class Watch:
         self.on_wanted: list[Callable[[int, bytes], object]] = []  # a request for a cell's session has reached a server
         self.on_left: list[Callable[[Machine, Hello], object]] = []  # a phone has told a server that it leaves
         self.on_request: list[Callable[[Hello, Ask | Resume, bytes], object]] = []
-        self.on_denied: list[Callable[[Machine, Hello, Refuse | Error], object]] = []
+        self.on_denied: list[Callable[[Machine, Hello, Wait | Refuse | Error], object]] = []
         self.on_lost: Callable[[bytes, str], object] = self._lost
         self._cluster = cluster
         self._served = served
@@ -193,7 +194,7 @@ class Watch:
             )
             if (leader := self._leaders.setdefault((hello.cell, message.epoch), speaker)) != speaker:
                 self._fail(f"{leader.name} and {speaker.name} both served cell {hello.cell} in epoch {message.epoch}")
-        elif isinstance(message, Refuse | Error):
+        elif isinstance(message, Wait | Refuse | Error):
             for denied in self.on_denied:
                 denied(machine, hello, message)
         elif isinstance(message, Admit | Ack) and (hello.credential, message.ticket) in self._retired:
