@@ -74,6 +74,17 @@ def test_servers_that_have_missed_a_longer_retention_drop_no_copy_early(told):
     assert holders(sim) == []
 
 
+def test_nor_do_they_if_only_a_server_with_no_copy_has_the_longer_retention():
+    sim = running(1, 1, servers=5, retention_s=15)
+    ask_and_leave(sim)
+    sim.reload(without_the_cell(sim.fleet))
+    sim.machines["s4"].node.reload(replace(sim.fleet, retention_s=25))
+    sim.run_for(20)
+    assert holders(sim) == ["s0", "s1", "s2", "s3"]
+    sim.run_for(10)
+    assert holders(sim) == []
+
+
 def test_a_dropped_copy_expires_nothing_once_others_have_served_on():
     sim = running(1, 1, servers=5, retention_s=15)
     fleet, dropping = sim.fleet, sim.machines["s2"]

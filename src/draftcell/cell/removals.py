@@ -27,7 +27,7 @@ class Absence:
     seconds: float = 0.0
     agreed_s: float = 0.0
     asked_at: float = -inf
-    retentions_s: dict[str, int] = field(default_factory=dict)  # of the other servers that have a copy
+    retentions_s: dict[str, int] = field(default_factory=dict)  # of the other servers
 
 
 class Removals:
@@ -70,6 +70,8 @@ class Removals:
     def probed(self, name: str, probe: PreVote) -> None:
         if (absence := self._absences.get(probe.cell)) is not None:
             absence.retentions_s[name] = probe.retention_s
+        elif 0 < probe.retention_s < (own_s := self._peers.fleet.retention_s):
+            self._peers.send(name, PreVote(probe.cell, 0, retention_s=own_s))
 
     def witnessed(self, theirs: Witness) -> None:
         if (absence := self._absences.get(theirs.cell)) is None:
