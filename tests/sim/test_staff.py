@@ -1,10 +1,11 @@
 """Staff have seats kept for them, and are prefilled first."""
 
 import pytest
-from simulated import events, fleet
+from simulated import Probe, events, fleet
 
 from draftcell.lab.report.report import assess
 from draftcell.lab.sim.cluster import as_events
+from draftcell.protocol import phone as wire
 
 SLOW = {"max_batch": 4, "fixed_ms": 100}
 CACHED = {"max_batch": 16, "fixed_ms": 20, "prefill_token_ms": 0.5}
@@ -62,3 +63,17 @@ def test_everyone_resumes_from_a_full_cell_in_which_staff_have_borrowed_a_seat()
     assert len({row["phone"] for row in events(sim, "admit") if row["phone"] >= 80}) == 1
     sim.faults.inject("kill")
     judged(sim, 8)
+
+
+def test_a_phone_that_turns_its_own_ask_away_as_staff_can_still_be_refused():
+    riders = {"count": 3, "prompt_bytes": 2000, "reply_tokens": 1000}
+    sim = fleet(CACHED | {"cache_tokens": 6000}, riders)
+    sim.run_for(4)
+    (rider := Probe(sim)).wait_for(wire.Status)
+    sim.primary().staff.add("probe")
+    (staff := Probe(sim)).wait_for(wire.Status)
+    rider.send(wire.Ask(1, wire.Request("x" * 4000, 1, 5)))
+    sim.run_until(lambda: sim.primary().status(0).phones == 4, 2, "a seat", step_s=0.001)
+    staff.send(wire.Ask(2, wire.Request("y" * 14_000, 1, 5)))
+    staff.wait_for(wire.Refuse)
+    assert "staff go first" in rider.wait_for(wire.Refuse).reason

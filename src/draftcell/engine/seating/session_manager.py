@@ -417,6 +417,7 @@ class SessionManager:
             if closed or not (staff and self._turn_away_newcomer(Limit.STAFF, now)):
                 refusal = full(limit, connection.phone, now, staff=staff)
         if refusal:
+            seat = self._seats.by_phone.get(connection.phone)  # it may have been one of those newcomers
             if seat is not None and not (seat.running or seat.owed_elsewhere(connection)):  # TCP may deliver late
                 self._free(seat, now)
             self._refuse(connection, ask.ticket, refusal, now)
