@@ -212,7 +212,7 @@ class Guard:
         for row, helper in enumerate(survey.helpers, start=1):
             alone = plan.move.heirs[row] and not pool.lenders.any()  # it must come to have every text
             part = 1.0 if alone else heirs[row] * pool.room[row] / max(self._room, 1)
-            helper.claim = ceil(part * max(placement.own.peak, 1))
+            helper.claim = ceil(part * placement.prefill.budget.to_claim(now))
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats], helper.outrun = lendable[row], row in plan.outrun

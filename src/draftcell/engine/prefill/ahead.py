@@ -10,6 +10,7 @@ from draftcell.models.memo import digest
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
 
+PREFILL_WITHIN_S = 3.0  # after which phones hear of a notice anyway, and their own texts bring it in
 GIVE_UP_S = 20.0
 
 
@@ -36,6 +37,8 @@ class Ahead:
                 del self._texts[request]
                 self._queue.remove(text)
                 self._cache.close(text, now)
+            elif text is not None and text.rank < Rank.SPARE and now > since + PREFILL_WITHIN_S:
+                self._queue.add(text, Rank.SPARE)
 
     def _open(self, request: Request, rank: Rank, since: float, objection: str, seconds: float) -> None:
         """It waits as a new rider's prompt does, so it takes only the time that running replies can spare."""

@@ -60,6 +60,14 @@ class CacheBudget:
         (refused, until), claimed = self._refused, self.peak + self._claimed(now)
         return self.least_limit, ceil(claimed / NEW_PART), ceil((claimed + refused * (until > now)) / NEW_PART)
 
+    def to_claim(self, now: float) -> int:
+        """Of its heirs. A worker's room follows the claims on it, so an empty cache claims for a text that it refused.
+
+        That never takes the part that an heir's own sessions can win back.
+        """
+        refused, until = self._refused
+        return self.peak or max(min(refused * (until > now), int((NEW_PART - OWN_PART) * self._cache.whole)), 1)
+
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
         if not self._cache.whole:

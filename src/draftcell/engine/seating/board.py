@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec.json import encode as json
 
+from draftcell.engine.prefill.ahead import PREFILL_WITHIN_S
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
 from draftcell.models import notices
@@ -23,7 +24,6 @@ from draftcell.sessions.erasures import owner
 from draftcell.sessions.lines import line_of
 from draftcell.sessions.session import Session
 
-PREFILL_WITHIN_S = 3.0  # after which phones hear of it anyway
 FRESH_PART = 1 / 3  # of the retention
 BROUGHT_S = 30.0  # for which another cell's notice is kept, since it may expire there
 
