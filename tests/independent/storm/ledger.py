@@ -17,6 +17,7 @@ from msgspec.msgpack import decode, encode
 
 from draftcell.client import load_text
 
+from ..record import is_wait
 from ..target import WAVERS, reply, text_hash
 from .rig import HOST
 
@@ -182,9 +183,10 @@ class Ledger:
         sent_at = time.monotonic()
         self._note(each, "sent", [field for field in request if field is not each.request])
         await link.send_bytes(encode(request))
-        async for kind, _, *fields in messages:
-            if kind == REFUSE:
-                each.waiting = "is away" in fields[1]
+        async for message in messages:
+            kind, _, *fields = message
+            if kind == REFUSE or is_wait(message):
+                each.waiting = "is away" in fields[-1]
                 self.counts["told to wait" if each.waiting else "refusals"] += 1
                 if each.waiting and each.patient and each.shown and self.due(each):
                     each.served_at = sent_at
