@@ -60,6 +60,7 @@ class Poll:
     date_s: float = 0.0  # by this server's clock, which may be wrong
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
     cell_site: tuple[str, ...] = ()  # by the fleet file
+    tardy: tuple[str, ...] = ()  # far slower to answer than the others
 
     @property
     def records(self) -> list[Record]:
@@ -273,7 +274,8 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         behind = any(behind_s(disk.lines, other.lines) > GIVE_UP_S for other in poll.answers.values())
         unfit = not disk.condition.leads, disk.condition.stalled, spare, not disk.whole, behind
         running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
-        return *unfit, disk.condition.draining, not running, away, disk.condition.cells, order.index(member.name)
+        loath = disk.condition.draining, not running, member.name in poll.tardy
+        return *unfit, *loath, away, disk.condition.cells, order.index(member.name)
 
     best = min(poll.answers, key=rank)
     patience_s = FRESH_S * (2 if poll.answers[poll.me].condition.stalled else 1)

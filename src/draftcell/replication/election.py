@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from math import inf
+from statistics import median_low
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
@@ -13,6 +14,7 @@ from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEA
 from draftcell.sessions.lines import line_of
 
 NO_STORE = "the record store does not answer"
+REFRESH_S = ANSWER_S - LATE_S  # so an answer that is not late comes before the last one has lapsed
 
 
 class Election:
@@ -35,6 +37,8 @@ class Election:
         self._short_at = self._began_at  # when a recovery last lacked a server's answer, or the operator's word
         self._answers: dict[str, tuple[float, Member, Witness]] = {}
         self._unanswered_at: dict[str, float] = {}  # when each server was first asked since its last answer
+        self._asked_at: dict[str, float] = {}  # and when last
+        self._took_s: dict[str, float] = {}  # by each for its last answer
         self._met_at: dict[Member, float] = {}  # when each process first answered
         self._watched: dict[int, tuple[int, float]] = {}  # by line: the first clock that its primary told, and when
         self._log_at: dict[str, float] = {}  # by reason
@@ -84,11 +88,12 @@ class Election:
             self.tick(now)
 
     def witnessed(self, sender: Member, witness: Witness) -> None:
-        self._met_at.setdefault(sender, self._context.clock.time())
+        self._met_at.setdefault(sender, now := self._context.clock.time())
         if witness.poll >= int(self._began_at * 1000) and not self._enquiry.settles(sender.name, witness):
             self._unanswered_at.pop(sender.name, None)
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
-            self._decide(self._context.clock.time())
+            self._took_s[sender.name] = now - witness.poll / 1000
+            self._decide(now)
 
     def _on_site(self, now: float) -> Claim | None:
         """A claim through the store may leave no doubt, so it is given a moment, and two if any could be made."""
@@ -138,10 +143,17 @@ class Election:
         self._enquiry.ask(poll.outsiders, now)
         self._unanswered_at = dict.fromkeys(poll.outsiders, now) | self._unanswered_at
         for name in dict.fromkeys(names):
-            if name != context.me.name:
+            if name != context.me.name and (poll.listed or not self._rests(name, now)):
+                self._asked_at[name] = now
                 self._unanswered_at.setdefault(name, now)
                 context.send(name, PreVote(context.cell, int(now * 1000)))
         self._decide(now)
+
+    def _rests(self, name: str, now: float) -> bool:
+        """One that hears no primary is asked just often enough to keep that answer fresh, or a slow one would drown."""
+        if name not in self._answers or not self._answers[name][2].lost:
+            return False
+        return now < self._asked_at.get(name, -inf) + (ANSWER_S if name in self._unanswered_at else REFRESH_S)
 
     def _poll(self, now: float) -> Poll:
         context, stored = self._context, self._context.stored
@@ -152,6 +164,7 @@ class Election:
         }
         answers[context.me] = self._testify(0)
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
+        tardy_s = HEARTBEAT_S + 2 * median_low(self._took_s.values() or [0.0])
         poll = Poll(
             context.me,
             context.candidates,
@@ -166,6 +179,7 @@ class Election:
             emptied=context.copy.early or (context.copy.discarded and not context.copy.whole),
             date_s=context.clock.date(),
             cell_site=context.site,
+            tardy=tuple(name for name, took_s in self._took_s.items() if took_s > tardy_s),
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
         poll = replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll

@@ -19,6 +19,7 @@ from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
+from draftcell.replication.inheritance import FOUNDING
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, LIVE_S
 from draftcell.sessions import lines, waits
 
@@ -122,7 +123,7 @@ class Streams:
                 needless = follower.catch_up.taken if name in to_merge else not follower.fed
                 if silent or needless or follower.fed != (name in self._in_sync.fed):
                     follower.restart(now)
-            if follower.stage == Stage.CALLING and now >= follower.call_at:
+            if follower.stage == Stage.CALLING and now >= follower.call_at and not self._spares(follower, record, now):
                 if not follower.sync:
                     follower.sync = self._syncs = self._syncs + 1
                 follower.call_at = now + HEARTBEAT_S
@@ -130,6 +131,11 @@ class Streams:
                 context.send(name, peer.Lead(context.cell, self._primary.epoch, follower.sync, record, deaf, *urgency))
                 if not self.seq and follower.lost_at is None:
                     self._begin_catch_up(follower, now)
+
+    def _spares(self, follower: Follower, record: Record, now: float) -> bool:
+        """A call makes a server take on the cell, and one that is slow at a founding would get one from every cell."""
+        outsider = follower.name in record.unmerged and follower.name not in self._context.candidates
+        return outsider and record.version == FOUNDING and now < follower.joined_at + AUDIT_S
 
     def _backed(self, record: Record, now: float) -> bool:
         listed = filter(None, map(self._in_sync.of, record.standbys))
