@@ -28,6 +28,7 @@ class Wait(Struct, gc=False):
     phone: int
     start_s: float
     end_s: float
+    excused_from_s: float | None = None  # if it was too long for any other time: when the fault's 5 s began
 
 
 class Outage(Struct):
@@ -144,10 +145,12 @@ class Waits:
             resumes = reply.epoch <= struck_epoch < epoch and start_s <= stroke.counted_from_s + RESUME_WITHIN_S
             if wait_s > outage.longest_wait_s and (began_before or end_s <= outage.repaired_s + RESUME_WITHIN_S):
                 outage.longest_wait_s = wait_s
-            if began_before:
-                outage.waits.append(Wait(reply.phone, start_s, end_s))
-            if earns_time and (began_before or resumes):
+            if excused := earns_time and (began_before or resumes):
                 excuses.append((outage.fault.t - slack_s, stroke.counted_from_s + slack_s))
+            if excused and wait_s > LONGEST_WAIT_S and stroke.counted_from_s <= end_s:
+                outage.waits.append(Wait(reply.phone, start_s, end_s, stroke.counted_from_s))
+            elif began_before:
+                outage.waits.append(Wait(reply.phone, start_s, end_s))
         deadline_s, interrupted = start_s + LONGEST_WAIT_S, False
         for came_s, counted_from_s in excuses:
             if self._baseline or came_s <= start_s + LONGEST_WAIT_S:

@@ -4,7 +4,7 @@ from math import inf
 
 from msgspec import Struct
 
-from draftcell.lab.check.waits import FROM_REPAIR, HARMLESS, Outage, Wait
+from draftcell.lab.check.waits import FROM_REPAIR, HARMLESS, Outage
 from draftcell.lab.report.times import Times
 from draftcell.lab.scenario.spec import PhoneSpec
 
@@ -76,12 +76,14 @@ def _fault(outage: Outage, group: str, phones: list[PhoneSpec]) -> FaultReport:
     fault = outage.fault
     from_s = fault.t if outage.counted_from_s == inf else outage.counted_from_s
     # An ack that was already on its way says nothing about resuming, so each phone's last wait to begin in time counts.
-    last: dict[int, Wait] = {}
-    for wait in outage.waits:
-        known = 0 <= wait.phone < len(phones)
-        if known and wait.start_s <= fault.t + phones[wait.phone].round_trip_ms / 2000 + DELIVERY_S:
-            last[wait.phone] = wait
-    resumes = [(wait.end_s - from_s, phones[wait.phone].channel) for wait in last.values() if wait.end_s >= from_s]
+    last: dict[int, float] = {}
+    judged: dict[int, float] = {}  # as the promise was
+    for wait in (wait for wait in outage.waits if 0 <= wait.phone < len(phones)):
+        if wait.excused_from_s is not None:
+            judged[wait.phone] = max(judged.get(wait.phone, 0.0), wait.end_s - wait.excused_from_s)
+        elif wait.start_s <= fault.t + phones[wait.phone].round_trip_ms / 2000 + DELIVERY_S:
+            last[wait.phone] = wait.end_s - from_s
+    resumes = [(time, phones[phone].channel) for phone, time in (last | judged).items() if time >= 0]
     return FaultReport(
         at_s=round(fault.t, 3),
         kind=fault.kind,
