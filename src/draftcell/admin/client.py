@@ -58,6 +58,7 @@ class AdminClient:
     def __init__(
         self, fleet: Fleet, expired: bool = False, reader: Credentials | None = None, audience: Audience = "metrics"
     ) -> None:
+        self.step_s: float | None = None  # that a server has to connect, and again to answer
         self._fleet = fleet
         self._turns = asyncio.Semaphore(AT_ONCE)
         name = f"operator-{secrets.token_hex(6)}"  # any fixed name could be revoked, and then nothing could undo that
@@ -79,7 +80,8 @@ class AdminClient:
         self, method: str, server: ServerSettings, path: str, within_s: float, body: bytes | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """A successful response. Any failure, also while it is read, is an `AdminError`."""
-        url, timeout = self._fleet.admin_url(server) + path, aiohttp.ClientTimeout(within_s)
+        url = self._fleet.admin_url(server) + path
+        timeout = aiohttp.ClientTimeout(within_s, sock_connect=self.step_s, sock_read=self.step_s)
         try:
             async with (
                 self._turns,
@@ -94,7 +96,7 @@ class AdminClient:
             code = getattr(getattr(error, "certificate_error", None), "verify_code", None)
             answers = isinstance(error, aiohttp.ClientSSLError | aiohttp.ClientResponseError | msgspec.DecodeError)
             kind = ExpiredError if code == CERT_HAS_EXPIRED else AdminError if answers else AbsentError
-            raise kind(f"{server.name}: {str(error) or 'no answer in time'}") from error
+            raise kind(f"{server.name}: {'no answer in time' if isinstance(error, TimeoutError) else error}") from error
 
     async def status(self, server: ServerSettings, within_s: float = STATUS_WITHIN_S) -> ServerStatus:
         return await self.call("GET", server, "/status", within_s)

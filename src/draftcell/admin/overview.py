@@ -1,16 +1,15 @@
 """One picture of a fleet, from what each of its servers says of itself."""
 
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
+from draftcell.admin.causes import BUSY, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
 from draftcell.admin.client import AdminError
 from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
 from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet
-
-MOST_NAMED = 12
 
 
 class CellView(Struct):
@@ -67,7 +66,8 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
     servers = [_server(name, answer) for name, answer in answers.items()]
     for cell in cells:
         _add_worst_concern(cell, servers)
-    causes = list(_causes(cells, servers))
+    newest = sorted((each for told in reports.values() for each in told.values()), key=lambda each: each.epoch)
+    causes = in_lines(_findings(cells, servers, {each.cell: each.primary for each in newest if each.primary}))
     return Overview(causes, sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
 
 
@@ -119,32 +119,28 @@ def _add_worst_concern(cell: CellView, servers: list[ServerView]) -> None:
             cell.note = f"{cell.note or 'serving'}, but on {name}: {worst.text}"
 
 
-def _causes(cells: list[CellView], servers: list[ServerView]) -> Iterator[str]:
-    """What merely follows from another line is left out: a dead server's neighbours all say that they miss it."""
-    down, dark, told, busy = (defaultdict[str, list[str]](list) for _ in range(4))
+def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[int, str]) -> Iterator[Finding]:
+    """The worst first. What repeats another is left out: a dead server's neighbours all say that they miss it."""
+    down, served = {each.name for each in servers if not each.up}, {cell.cell for cell in cells if cell.serving}
+    for server in (each for each in servers if not each.up):
+        yield Finding(NO_ANSWER, server.name, server.problem, server.name)
+    told = sorted(((c, s.name) for s in servers for c in s.concerns), key=lambda pair: pair[0].rank)
+    unsaid = {(concern.text, name) for concern, name in told}
     for cell in (cell for cell in cells if not cell.serving):
-        dark[cell.note.removeprefix("not served: ").removeprefix("waiting: ")].append(str(cell.cell))
-    for server in (server for server in servers if not server.up):
-        down[server.problem].append(server.name)
-    echoes = tuple(f"{server.name} cannot be reached" for server in servers if not server.up)
-    served = {cell.cell for cell in cells if cell.serving}
-    for concern, name in sorted(((c, s.name) for s in servers for c in s.concerns), key=lambda pair: pair[0].rank):
+        why, name = cell.note.removeprefix("not served: ").removeprefix("waiting: "), primaries.get(cell.cell, "")
+        where = f"on {name}, " if cell.note.startswith("not served: ") else ""
+        unsaid.discard((why, name))
+        yield Finding(NOT_SERVED, str(cell.cell), where + why, name)
+    ends = Counter(end for concern, name in told if concern.about for end in (name, concern.about))
+    for concern, name in told:
         counted = concern.cause == "standbys" or (concern.cause == "waiting" and concern.cell not in served)
-        if not (counted or concern.text.startswith(echoes)):
-            told[concern.text].append(name)
-    yield from (f"no answer from {some(names)}: {why}" for why, names in down.items())
-    for why, ids in dark.items():
-        where = f"on {some(told.pop(why))}, " if why in told else ""
-        subject = f"cells {some(ids)} are" if ids[1:] else f"cell {ids[0]} is"
-        yield f"{subject} not served: {where}{why}"
-    yield from (f"on {some(names)}: {text}" for text, names in told.items())
-    for server in (server for server in servers if server.draining or (server.catching_up and not dark)):
-        busy["drained" if server.drained else "draining" if server.draining else "catching up"].append(server.name)
-    yield from (f"{some(names)}: {state}" for state, names in busy.items())
-
-
-def some(names: Sequence[str]) -> str:
-    return ", ".join(names[:MOST_NAMED]) + (f" and {len(names) - MOST_NAMED} more" if names[MOST_NAMED:] else "")
+        if (concern.text, name) in unsaid and not (counted or (concern.cause == "peer" and concern.about in down)):
+            # Of two servers that are at odds, the one that is so with more others is taken for the cause.
+            blamed = concern.about if concern.about in down or ends[concern.about] >= max(ends[name], 1) else name
+            yield Finding(ON, name, concern.text, blamed)
+    for server in (each for each in servers if each.draining or (each.catching_up and len(served) == len(cells))):
+        state = "drained" if server.drained else "draining" if server.draining else "catching up"
+        yield Finding(BUSY, server.name, state, server.name)
 
 
 def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import msgspec
 
+from draftcell.admin.causes import some
 from draftcell.admin.client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
-from draftcell.admin.overview import some
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits

@@ -7,9 +7,10 @@ from collections.abc import Collection, Iterator
 
 import msgspec
 
+from draftcell.admin.causes import some
 from draftcell.admin.client import AbsentError, AdminClient, AdminError, answering
 from draftcell.admin.groups import cells_of, groups, needed, unready
-from draftcell.admin.overview import overview, some
+from draftcell.admin.overview import overview
 from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom

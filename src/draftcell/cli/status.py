@@ -7,7 +7,7 @@ import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 
-from draftcell.admin.client import STATUS_WITHIN_S, AdminClient
+from draftcell.admin.client import AT_ONCE, STATUS_WITHIN_S, AdminClient
 from draftcell.admin.overview import Overview, overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
@@ -21,7 +21,7 @@ def status(
     without: Several | None = None,
     fleet: FleetPath = LOCAL_FLEET,
     json: bool = False,
-    timeout_s: Seconds = STATUS_WITHIN_S,
+    timeout_s: Seconds | None = None,
 ) -> None:
     """Show what is wrong, and then every cell's primary, standbys, phones, goodput and riders' rates.
 
@@ -36,7 +36,7 @@ def status(
     json
         Print JSON in place of the table.
     timeout_s
-        How long each server has to answer.
+        How long each server has to answer: 2 s by default. Among over 32 servers, 1 s of silence is then enough.
     """
     settings = current_fleet(fleet, trusting=True)
     excused = {named_server(settings, name).name for name in without or []}
@@ -51,9 +51,11 @@ def status(
     sys.exit(1 if not all(cell.serving for cell in seen.cells) else ONLY_ABSENT if awaited else 0)
 
 
-async def _look(fleet: Fleet, timeout_s: float) -> Overview:
+async def _look(fleet: Fleet, timeout_s: float | None) -> Overview:
     async with AdminClient(fleet) as admin:
-        return overview(fleet, await admin.statuses(fleet.servers, timeout_s))
+        if timeout_s is None and len(fleet.servers) > AT_ONCE:  # the last are asked late, and there is much to show
+            admin.step_s = STATUS_WITHIN_S / 2
+        return overview(fleet, await admin.statuses(fleet.servers, timeout_s or STATUS_WITHIN_S))
 
 
 def _show(seen: Overview) -> None:

@@ -3,8 +3,8 @@
 import asyncio
 import sys
 
+from draftcell.admin.causes import some
 from draftcell.admin.client import AdminClient, answering
-from draftcell.admin.overview import some
 from draftcell.cli.apply import apply_file
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll

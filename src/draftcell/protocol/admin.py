@@ -26,6 +26,7 @@ class Concern(Struct, frozen=True):
     cause: str  # one of CAUSES
     text: str
     cell: int | None = None  # or it bears on every cell that the server holds
+    about: str = ""  # the other server that it names, if there is just one
     outage: bool = False  # this and the rank follow from the cause, and are here for readers of the JSON
     rank: int = 0
 

@@ -47,19 +47,21 @@ def of_denials(denials: Denials, linked: bool, now: float) -> Iterator[Concern]:
 def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
     for name, failure in peers.failures.items():
         if now - failure.at < RECENT_S and failure.reason == TOKEN_REFUSED:
-            yield Concern("secrets", f"{name} refuses this server's token, so their secrets differ")
+            yield Concern("secrets", f"{name} refuses this server's token, so their secrets differ", about=name)
         elif now - failure.at < RECENT_S and now - failure.since > LASTING_S:
-            yield Concern("peer", f"{name} cannot be reached: {failure.reason}")
+            yield Concern("peer", f"{name} cannot be reached: {failure.reason}", about=name)
     own, others = peers.greeting.model, set(peers.fingerprints.values()) - {""}
     if own and others and own not in others:
         yield Concern("engine", f"no server that it knows has its engine, [{own}], so its replies cannot fail over")
     for name, link in peers.outbound.items():
         if keys := [key for key, crc in peers.settings.items() if link.settings.get(key, crc) != crc]:
-            yield Concern("settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both")
+            yield Concern(
+                "settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both", about=link.name
+            )
     for name, seconds in peers.steady_trips_s().items():
         if seconds > LONGEST_ROUND_TRIP_S and name in peers.outbound:
             limit = f"a failover keeps its 5 s only up to {LONGEST_ROUND_TRIP_S * 1000:.0f} ms"
-            yield Concern("round_trip", f"the round trip to {name} is {seconds * 1000:.0f} ms, and {limit}")
+            yield Concern("round_trip", f"the round trip to {name} is {seconds * 1000:.0f} ms, and {limit}", about=name)
 
 
 def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
@@ -86,10 +88,11 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
     number, shares, handover = cell.settings.id, service.shares, service.handover
     if awaited := service.primary.blocked_by(now - LASTING_S):
         text = f"cell {number} cannot change its standbys or fail over until it has {lacking(awaited)}"
-        yield Concern("records", text, number)
+        yield Concern("records", text, number, _only(awaited))
     if (doubt := service.primary.doubt).missing:
         who = "requests that no phone vouches for" if doubt.left_s else "replies that it lacks"
-        yield Concern("doubt", f"a cell is in doubt, so {who} wait for {lacking(cell.replica.awaited)}", number)
+        awaited = cell.replica.awaited
+        yield Concern("doubt", f"a cell is in doubt, so {who} wait for {lacking(awaited)}", number, _only(awaited))
     if shares.url and now - shares.heard_at > LASTING_S:
         silent = f"the shaper of cell {number} has not answered for {now - shares.heard_at:.0f} s"
         silent += f" ({shares.trouble})" if shares.trouble else ""
@@ -116,7 +119,8 @@ def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern
             "site", f"cell {number} is served by its site alone, so no other server could take it over", number
         )
     for name in (name for name in cell.settings.site if name not in (status.primary, *status.standbys)):
-        yield Concern("site", f"{name} is not in step, so cell {number} would stop if its backhaul were cut", number)
+        text = f"{name} is not in step, so cell {number} would stop if its backhaul were cut"
+        yield Concern("site", text, number, name)
     if in_step < wanted:
         yield Concern("standbys", f"cell {number} has {in_step} of {wanted} standbys", number)
     rooms = [successor.condition.room for successor in successors]
@@ -131,4 +135,9 @@ def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern
         yield Concern("room", f"no other verifier is working and has room for the text of cell {number}", number)
     for successor in successors:
         if sessions >= MANY_PHONES and now - successor.linked_at > LINKED_WITHIN_S:
-            yield Concern("spare_links", f"no phone of cell {number} has a spare link to {successor.name}", number)
+            text = f"no phone of cell {number} has a spare link to {successor.name}"
+            yield Concern("spare_links", text, number, successor.name)
+
+
+def _only(names: list[str]) -> str:
+    return names[0] if len(names) == 1 else ""
