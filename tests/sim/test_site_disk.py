@@ -143,6 +143,19 @@ def test_the_disk_restarts_while_the_home_is_dead():
     assert len(flowing(sim)) == 6 and sim.record(0).unmerged == (HOME,)
 
 
+@pytest.mark.parametrize("dead", [[], ["s4"]])
+@pytest.mark.parametrize(("back", "full"), [SITE, SITE[::-1]])
+def test_one_machine_returns_after_the_others_disk_has_filled(back, full, dead):
+    sim = sited(STAYERS | {"count": 2}, for_s=3)
+    start, *_ = [sim.faults.inject("kill", sim.machines[name]) for name in (back, *dead)]
+    sim.run_for(3)
+    sim.faults.inject("full_disk", sim.machines[full])
+    assert not flowing(sim, 4)
+    start()
+    sim.run_for(5)
+    assert len(flowing(sim, 0.9)) == 2 and list(sim.record(0).unmerged) == dead
+
+
 def test_a_cell_whose_record_lists_only_the_site_is_recovered_elsewhere():
     sim = sited()
     heal = sim.faults.cut([(a, b) for a in sim.machines for b in sim.machines if (a in SITE) != (b in SITE)])

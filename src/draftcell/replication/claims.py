@@ -157,7 +157,8 @@ def decide(poll: Poll) -> Claim | str:
     # A primary that stood aside for its disk would take the cell back before any restarted server could recover it.
     aside = poll.me == record.primary and poll.answers[poll.me].condition.stalled
     counted_on = poll.unheard if record.unmerged else poll.silent(record.holders)
-    off_site = record.site and poll.request is None and poll.answers.keys().isdisjoint(record.on_site)
+    relieved = _stalled_on_site(poll, record) and not poll.silent(list(record.site))  # only a census admits the other
+    off_site = record.site and poll.request is None and (relieved or poll.answers.keys().isdisjoint(record.on_site))
     unbacked = record.skips and record.backers == (poll.me,) and poll.awaited == [record.primary.name]
     aside |= unbacked and poll.request is None  # no takeover can do without that primary, but a recovery can
     if poll.listed and not (aside or off_site) and not set(counted_on) & (poll.gone or set()):
@@ -186,6 +187,11 @@ def on_site(poll: Poll) -> Claim | None:
 
 def lacking(names: list[str]) -> str:
     return f"the copy of {' and '.join(names)}; {WAY_ON.format(' '.join(names))}"
+
+
+def _stalled_on_site(poll: Poll, record: Record) -> bool:
+    """No listed process of the site has said that it can take a write."""
+    return all(poll.answers[member].condition.stalled for member in record.on_site if member in poll.answers)
 
 
 def _found(poll: Poll) -> Claim | str:
@@ -232,6 +238,8 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
         return f"no other server confirms that {record.primary.name} is lost"
     if record.site and poll.me not in record.on_site and not any(poll.answers[m].lost for m in heard_on_site):
         return f"{heard_on_site[0].name} still hears {record.primary.name}"
+    if (unheard := poll.silent(list(record.site))) and _stalled_on_site(poll, record) and poll.waited_s < ANSWER_S:
+        return f"the site's disk has stalled, and {unheard[0]} may be back"
     # Where acks may have skipped this server, it could do nothing without another that the record names.
     named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
     if record.skips and not set(witnesses) & set(named):
