@@ -88,6 +88,16 @@ def test_the_reserve_keeps_the_last_copy_of_a_stopped_cell(drained):
     reaches_the_mark(sim, probe)
 
 
+def test_a_primary_whose_disk_fills_as_it_recovers_in_doubt_stands_aside():
+    sim = running(2, servers=4, for_s=3)
+    sim.faults.inject("kill", sim.machines["s3"])
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: sim.record(0).unmerged, 5, "a claim without s3", step_s=0.001)
+    sim.faults.inject("full_disk")
+    sim.run_for(4)
+    assert len(flowing(sim, 0.9)) == 2
+
+
 def split_and_restore(side):
     """The others go on without these two, which hear nothing. Then the store goes back to before that."""
     sim = wavering(LONG_REPLIES, servers=4)

@@ -282,7 +282,7 @@ class Primary:
         """A primary that can list no standby cannot hand over, and its heartbeats keep others from claiming."""
         stalled = self._copy.synced < self._inheritance.written and self._copy.stalled_s(now) > ABSENT_S
         unlisted = self.membership.record.quorum and self._inheritance.complete and now - self._began_at > GIVE_UP_S
-        if stalled and any(each.confirming and not each.ailing for each in self.in_sync.followers.values()):
+        if stalled and any(each.stage >= Stage.FILLED and not each.ailing for each in self.in_sync.followers.values()):
             self._deposed("its disk stalled before it could serve")
         elif unlisted and self.membership.trouble:
             self._deposed("it lost the record store before it could serve")
