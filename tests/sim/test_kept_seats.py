@@ -129,3 +129,15 @@ def test_a_phone_that_keeps_repeating_its_resume_gets_no_more_turns(every_s):
         held = max((ack.position + len(ack.tokens) for ack in repeater.all(wire.Ack)), default=0)
         repeater.send(wire.Resume(1, session, held))
     assert 30 / 2 < held < 1.1 * sum(len(row["tokens"]) for row in events(sim, "ack", since_s)) / 60
+
+
+def test_a_seat_that_is_kept_for_a_phone_that_has_gone_does_not_add_to_its_texts_retention():
+    sim = running(1, retention_s=15, for_s=16)
+    probe = Probe(sim)
+    session = probe.ask(LONG)
+    probe.link.close()
+    sim.run_for(13)
+    table = sim.primary().node.copies[0].table
+    assert table.get(session)
+    sim.run_for(5)
+    assert not table.get(session)

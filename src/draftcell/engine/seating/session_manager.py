@@ -229,9 +229,9 @@ class SessionManager:
             self._scheduler.forget(seat, now)
 
     def touch_seated(self, mark: int) -> None:
-        """While no phone is heard, nothing is being served, so only a session that would expire is touched."""
-        since = mark if self._seats.silent else self._table.clock - LIVE_S
+        """A seat is not being served if no phone is heard or its own has gone. It then only keeps off expiry."""
         for seat in self._seats.by_phone.values():
+            since = mark if self._seats.silent or seat.connection is None else self._table.clock - LIVE_S
             if seat.session is not None and not since <= seat.session.touched <= self._table.clock:
                 self._scheduler.touch(seat.session)
         self.flush()
