@@ -568,8 +568,9 @@ Two mutants had been caught only through such a revival, and were given other hi
 
 ### Choices
 
-- **A request notes the marks as its phone began to wait.** Only the last four lines are noted, since a cell keeps a mark for every line that it has had, and 8,000 requests may wait. A copy from before those can still come back to the phone that names its text.
-  One set of marks in the primary's memory would be lost in a second power cut. A third number for each line would be exact, but changes every message and file that has lines. Neither was built.
+- **A request notes the marks as its phone began to wait.** A cell keeps a mark for every line that it has had, and 8,000 requests may wait, so at first each noted only the last four lines. A copy from before those could come back to the phone that named its text.
+  Now requests that began at the same marks share one saved entry with all of them, and each has only its hash. That is what the model always did. For 500 requests in a cell of 1,000 lines it takes under 40 kB (`tests/sim/test_late_waiting.py`).
+  One set of marks in the primary's memory would be lost in a second power cut. A third number for each line changes every message and file that has lines. Taking every line that a request does not name for closed would lose text in a line that only the missing server knows. None of those was built.
 - **The record has the latest edition's number and its retention.** Looking at the store sooner would not help a server that cannot take an edition. The number only ever lengthens a retention, so an edition that survives in nothing but a record keeps text longer until a later one passes it.
 
 ### Wrong guesses

@@ -82,4 +82,4 @@ A copy that is dropped with a removed cell leaves a note of the last write that 
 ## When text outlasts its retention
 
 Restoring every disk looks just like a power cut, and sleeping through a cell's removal looks just like a pause. A session's retention also restarts if its copies from before and after one recovery meet after another.
-In a cell in doubt, the missing server's copy of a reply whose phone went on asking can bring it back after it had expired elsewhere. A phone that began to ask only after that gets nothing back, unless the copy is from before the last four lines.
+In a cell in doubt, the missing server's copy of a reply whose phone went on asking can bring it back after it had expired elsewhere. A phone that began to ask only after that gets nothing back.

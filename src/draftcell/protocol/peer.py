@@ -166,7 +166,8 @@ class Wait(Struct, array_like=True, frozen=True, gc=False):
     text_hash: Hash | None
     line: Line
     void: bool = False  # it cancels that wait, up to its own second
-    marks: tuple[tuple[Line, Second], ...] = ()  # as the phone began to wait. What they had expired stays so.
+    since: Line = 0  # a hash of the marks as the phone began to wait
+    marks: tuple[tuple[Line, Second], ...] = ()  # those marks, in an entry of no session
 
 
 Waits = dict[Wait, Second]  # each with the second of its line in which it was last asked

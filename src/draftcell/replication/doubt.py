@@ -150,11 +150,11 @@ class Doubt:
         if self.missing:
             self._waiting[request.session] = now
         if request.position and (self.missing or self._matched(request)):
-            marks = waits.first_marks(table.waits, request.session, lines.marks_of(table.lines))
-            wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line, marks=marks)
+            wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
+            wait, marks = waits.begun(table.waits, wait, lines.marks_of(table.lines))
             own = (each.owner == wait.owner and each.line == wait.line for each in table.waits)
             if wait in table.waits or (len(table.waits) < MOST_WAITS and sum(own) < WAITS_A_PHONE):
-                table.meet_waits({wait: lines.second_of(table.clock)})
+                table.meet_waits(dict.fromkeys((marks, wait), lines.second_of(table.clock)))
 
     def _matched(self, named: Resume | Wait) -> bool:
         copy = self._table.get(named.session)

@@ -147,7 +147,7 @@ class Table:
             session = self.get(wait.session)
             if session is None or not lines.expired(session.touched, marks):
                 continue
-            if lines.expired(session.touched, dict(wait.marks)):
+            if lines.expired(session.touched, waits.gone_before(self.waits, wait)):
                 continue
             if owner(session.head.phone) == wait.owner and session.begins_with(wait.position, wait.text_hash):
                 self.hold(session.id)

@@ -2,18 +2,27 @@
 
 A wait has a second in each line in which its phone asked, and expires by the same marks as sessions. So copies merge
 them by taking the larger second. One is therefore never removed early, but cancelled by a twin that is `void`.
+
+What had expired as a phone began to wait stays so. A cell keeps the mark of every line that it has had, so waits that
+began at the same marks share one entry for them, which lives as long as any of those waits.
 """
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Waits
-from draftcell.sessions.lines import Marks
-
-LINES_NOTED = 4  # the latest, since a cell keeps the mark of every line that it has had
+from draftcell.protocol.peer import Wait, Waits
+from draftcell.sessions.lines import Marks, draw
 
 
-def first_marks(waits: Waits, session: bytes, marks: Marks) -> tuple[tuple[int, int], ...]:
-    return next((wait.marks for wait in waits if wait.session == session), tuple(marks.items())[-LINES_NOTED:])
+def begun(waits: Waits, wait: Wait, marks: Marks) -> tuple[Wait, Wait]:
+    """The entries to save: that wait, and the marks at which its session first had one."""
+    first = next((each for each in waits if each.session == wait.session), None)
+    noted = tuple(sorted((gone_before(waits, first) if first else marks).items()))
+    since = draw(noted)
+    return replace(wait, since=since), Wait(b"", b"", 0, None, wait.line, since=since, marks=noted)
+
+
+def gone_before(waits: Waits, wait: Wait) -> Marks:
+    return dict(next((each.marks for each in waits if each.since == wait.since and each.marks), ()))
 
 
 def news(ours: Waits, theirs: Waits) -> Waits:
