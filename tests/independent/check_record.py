@@ -106,7 +106,7 @@ class RecordCheck:
         self._links, self._wants = {}, {}
         self._newest_epoch, self._leaders, self._primaries = defaultdict(int), {}, {}
         self._waits, self._allowances, self._stopped_at = [], [], {}
-        self._prefixes, self._rotated = [{}], False
+        self._prefixes, self._rotated_at = [{}], -inf
         self._cut, self._cut_from, self._in_use, self._disks_stalled = {}, {}, {}, False
         self._lags, self._gains, self._must_wait_since = [], defaultdict(list), {}
         self._doubt_since, self._unvouched_at = {}, {}
@@ -162,7 +162,11 @@ class RecordCheck:
         self.counts["load"] = max(self.counts["load"], round(event["load"]))
 
     def _on_rotation(self, event):
-        self._rotated = True
+        self._rotated_at = inf
+
+    def _on_rotated(self, event):
+        """Every link that is opened from now on has a new token."""
+        self._rotated_at = self._t
 
     def _on_gone(self, event):
         self.counts[f"{event['why']}_texts"] += 1
@@ -277,7 +281,8 @@ class RecordCheck:
         self._links[event["link"]] = Link(event["server"], event["cell"], opened_at=self._t)
 
     def _on_close(self, event):
-        renewable = self._rotated and event["reason"].startswith("by server: denied: the token")
+        opened_at = link.opened_at if (link := self._links.get(event["link"])) else self._t
+        renewable = opened_at < self._rotated_at and event["reason"].startswith("by server: denied: the token")
         if event["reason"].startswith("by server: denied") and not renewable:
             self._broken("denied", f"phone {event['phone']}: {event['reason']}")
 

@@ -239,6 +239,7 @@ class Combinations(Faults):
                 await self.play(self.rng.choice(["kill_primary", "pause_primary", "wipe_standby"]))
                 await self.wait(1, 2)
                 await self.settle()
+        self.record("rotated")
 
     async def visit(self):
         self.visitors.append(visitor := Visitor(self.cell))

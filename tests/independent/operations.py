@@ -162,7 +162,7 @@ class Operations(Absences):
         await asyncio.sleep(2.5)
         await self.try_token("a new key's token", provider.token("eve"), taken=True)
         await self.try_token("the old key's token", old, taken=True)
-        self.record("rotation")  # a link that the old key opened is denied at its next request
+        self.record("rotated")  # a link that the old key opened is denied at its next request
         provider.keys = {provider.newest: provider.keys[provider.newest]}
         await self.command("reload")
         for what, token in (provider.bad_tokens() | {"a withdrawn key's token": old}).items():

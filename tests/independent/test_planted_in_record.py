@@ -309,3 +309,14 @@ def test_a_reply_has_one_model_and_a_new_one_has_its_cells(due, models, checks):
         "rest": recv(31, 1, ACK, 4, 2, second[2:], 2, 0, []),
     }
     assert found(events) == checks
+
+
+@pytest.mark.parametrize(("opened_at", "checks"), [(31, set()), (33, {"denied"})])
+def test_only_a_link_from_before_the_end_of_a_rotation_may_be_denied_for_its_token(opened_at, checks):
+    events = {
+        "begun": event(30, "rotation"),
+        "ended": event(32, "rotated"),
+        "link": event(opened_at, "open", link=2, server=1, cell=0),
+        "denial": event(34, "close", link=2, reason="by server: denied: the token is not valid"),
+    }
+    assert found(events) == checks
