@@ -241,6 +241,8 @@ class Storm:
                 strikes.one_at_a_time()
             else:
                 waits_from_s = strikes.all_at_once(_prefill_s(trial))
+                if run.switching:
+                    switching.run_out(trial)
             trial.settle()
             trial.run_to(waits_from_s)
             self._count(trial, trial.conclude(waits_from_s))

@@ -48,6 +48,7 @@ class Lasting:
 
         An ailing server can still give its copy, so it holds nobody up. An absent one may leave a doubt, unless every
         other process of the record is still running with its copy, and has had no reason to doubt the store.
+        A standby that acks may have skipped also needs a second one.
         """
         trial = self._trial
         if any(cell not in trial.store.values for cell in trial.scenario.cells):
@@ -64,8 +65,10 @@ class Lasting:
             for member in (record.primary, *record.backers)
             if member.name != self._machine.name
         )
+        led = (record for record in records.values() if record.primary.name == self._machine.name)
         return intact and not (
             store_troubled
+            or any(record.skips and len(record.backers) == 1 for record in led)
             or trial.store.tampered
             or any(record.quorum or record.unmerged for record in records.values())
         )

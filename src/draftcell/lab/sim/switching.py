@@ -50,6 +50,16 @@ def switch(trial: Trial, model: ModelSettings, pilot: PilotSettings | None = Non
         restart(trial, [machine])
 
 
+def run_out(trial: Trial) -> None:
+    """A drain is not over while replies need that server's engine, so no cell can be expected back there yet."""
+
+    def stopped() -> bool:
+        nodes = (each.node for each in trial.machines.values() if each.process.alive)
+        return not any(node.resources.draining and node.running_out() for node in nodes)
+
+    trial.run_until(stopped, REPLIES_END_WITHIN_S, "the replies of a drained engine to end", step_s=0.25)
+
+
 def in_order(trial: Trial, rng: random.Random, say: Callable[[str], object], fault: Callable[[], object]) -> None:
     """Most often a pilot first, which meets a `fault`. It is then undone, or the whole fleet follows."""
     old = trial.fleet.model
