@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from simulated import Probe, flowing, running
+from simulated import Probe, events, flowing, running
 
 from draftcell.cell.node import Node
 from draftcell.engine.seating.board import Board
@@ -42,15 +42,49 @@ def test_every_disk_is_wiped_but_the_last_copy():
     sim.conclude()
 
 
-def test_and_but_the_last_note_that_a_copy_went_with_its_cell():
-    sim, custody = in_custody(retention_s=15)
-    sim.reload(replace(sim.fleet, cells=()))
+def test_once_the_last_note_of_a_removed_cell_is_spoiled_its_riders_get_an_error_and_no_other_text():
+    sim = running({"count": 3, "reply_tokens": 3000}, retention_s=15, for_s=0)
+    custody, fleet = Custody(sim, sound=True), sim.fleet
+    sim.run_for(5)
+    sim.reload(replace(fleet, cells=()))
     sim.run_until(lambda: all(each.node.copies[0].removed for each in sim.machines.values()), 30, "the notes")
     sim.run_for(1)
-    sim.faults.inject("power_cut")
+    repair = sim.faults.inject("power_cut")
     for machine in sim.machines.values():
-        custody.spoil(machine, {})
-    assert sum(bool(machine.folder.contents) for machine in sim.machines.values()) == 1
+        assert not sim.excused[Excuse.REMOVAL_FORGOTTEN]
+        custody.spoil(machine, custody.backups[machine.name][6])
+    assert len(sim.excused[Excuse.REMOVAL_FORGOTTEN]) == 3
+    sim.reload(fleet)
+    repair()
+    sim.settle()
+    sim.conclude(waits_from_s=sim.now_s + 5)
+    assert ["tokens are saved" in row["message"] for row in events(sim, "error")] == [True] * 3
+
+
+def test_a_listed_server_that_has_dropped_a_tail_which_its_log_still_shows_is_caught():
+    sim = running(SHORT_REPLIES, for_s=3)
+    for machine in sim.members():
+        next(iter(machine.node.copies[0].table.sessions.values())).tokens.pop()
+    sim.faults.inject("kill")
+    with pytest.raises(ViolationError, match="which lacks tokens shown"):
+        sim.run_for(3)
+
+
+@pytest.mark.parametrize("overlooked", [False, True])
+def test_a_cell_in_doubt_must_have_merged_a_former_candidate_that_a_present_server_remembers(monkeypatch, overlooked):
+    sim = running(SHORT_REPLIES, servers=9, for_s=3)
+    sim.reload(replace(sim.fleet, cells=(replace(sim.fleet.cells[0], home="s1"),)))
+    sim.run_until(lambda: "s0" not in sim.record(0).holders, 30, "the old home to be dropped")
+    sim.faults.inject("kill", sim.machines["s7"])
+    for start in [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(1, 7)]:
+        start()
+    if not overlooked:
+        sim.run_for(4)
+        assert sim.record(0).unmerged == ("s7",) and len(sim.primary().node.stored(0)) == 2
+        return
+    monkeypatch.setattr(Poll, "former", ())
+    with pytest.raises(ViolationError, match="which lacks tokens shown"):
+        sim.run_for(4)
 
 
 def test_a_notice_that_is_published_before_it_is_saved_is_caught(monkeypatch):

@@ -54,15 +54,32 @@ class Custody:
     def spoil(self, machine: Machine, contents: Contents) -> None:
         """Replace the folder of a stopped server, but for any cell of which it has the last copy of some token."""
         self._doubts.waits.clear()
-        needed = self.needed(machine, contents)
+        needed = self._last_copies(machine, contents)
+        for cell in self._last_notes(machine, contents) - needed:  # a short backup may now pass for the whole
+            gone = {
+                each for each in self._ledger.debts[cell] if not self._ledger.kept(cell, each, self._trial.world.now)
+            }
+            self._trial.erased.update(gone)
+            self._trial.excused[Excuse.REMOVAL_FORGOTTEN] |= gone
         kept = {cell: held for cell, held in machine.folder.contents.items() if cell in needed}
         machine.folder.contents = {cell: held.copy() for cell, held in contents.items()} | kept
 
     def needed(self, machine: Machine, contents: Contents) -> set[int]:
-        """The cells that would lose an acknowledged token, if the server's folder held only these contents.
+        """The cells that would lose something for good, if the server's folder held only these contents."""
+        return self._last_copies(machine, contents) | self._last_notes(machine, contents)
 
-        The last note of a removed cell's copy counts too, since without it a short backup would pass for the whole.
-        """
+    def _last_notes(self, machine: Machine, contents: Contents) -> set[int]:
+        """Of how far a copy had got, that went with its removed cell."""
+        folders = [each.folder.contents if each is not machine else contents for each in self._trial.machines.values()]
+        return {
+            cell
+            for cell, held in machine.folder.contents.items()
+            if any(standing.removed for standing in logged(held.entries, Standing)[-1:])
+            and all(_reached(folder[cell]) < _reached(held) for folder in folders if cell in folder)
+        }
+
+    def _last_copies(self, machine: Machine, contents: Contents) -> set[int]:
+        """Of an acknowledged token."""
         others = [each.folder.contents for each in self._trial.machines.values() if each is not machine]
         needed = set()
         for cell, held in machine.folder.contents.items():
@@ -73,9 +90,7 @@ class Custody:
                 owed = {
                     key: debt for key, debt in owed.items() if epoch < debt.epoch or not debt.met_by(texts.get(key))
                 }
-            noted = any(standing.removed for standing in logged(held.entries, Standing)[-1:])
-            copies = (folder[cell] for folder in (contents, *others) if cell in folder)
-            if owed or (noted and all(_reached(copy) < _reached(held) for copy in copies)):
+            if owed:
                 needed.add(cell)
         return needed
 

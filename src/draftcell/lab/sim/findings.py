@@ -17,6 +17,7 @@ class Harm(StrEnum):
 class Excuse(StrEnum):
     DESTROYED = "every disk that held the text was spoiled or given up"
     TIME_FORGOTTEN = "text outlasted its retention, but no disk that its primary has met saw that time pass"
+    REMOVAL_FORGOTTEN = "text went with its removed cell, and every note of that was spoiled"
     USED_IN_TWO_RUNS = "text outlasted its retention, but it was used on both sides of a recovery, and another followed"
     ERASURE_FORGOTTEN = "erased text came back, but neither the store nor a disk that its primary has met remembers"
     ERASURE_WON = "an erasure took a session whose primary may not have heard of it"

@@ -78,9 +78,9 @@ class Trial(Cluster):
                 expired = cell is not None and not self.ledger.kept(cell, bytes.fromhex(row["session"]), at)
                 unadmitted = cell is None and any(each.phone == str(row["phone"]) for each in self.erasures)
                 erased = unadmitted or bytes.fromhex(row["session"]) in self.erased
-                if not (
-                    ("expired" in row["message"] and (expired or erased)) or ("erased" in row["message"] and erased)
-                ):
+                short = bytes.fromhex(row["session"]) in self.excused.get(Excuse.REMOVAL_FORGOTTEN, ())
+                due = {"expired": expired or erased, "erased": erased, "tokens are saved": short}
+                if not any(words in row["message"] and fair for words, fair in due.items()):
                     what = f"at {row['t']:.3f} s, phone {row['phone']} was told: {row['message']}"
                     raise TextError(Harm.WRONG if row["kind"] == "ContradictionError" else Harm.LOST, what)
                 row["event"] = "leave"

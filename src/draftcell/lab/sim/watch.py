@@ -271,10 +271,13 @@ class Watch:
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
     def _asked(self, cell: int, record: Record) -> list[Machine]:
-        """By a census that left a doubt. Only the missing server may remember a former candidate."""
+        """By a census that left a doubt. A former candidate counts if one of the others remembers it."""
         fleet, machines = self._cluster.fleet, self._cluster.machines
         names = next(([*fleet.candidates(each), *record.holders] for each in fleet.cells if each.id == cell), machines)
-        return [machines[name] for name in machines if record.unmerged and name in {*names} - {*record.unmerged}]
+        asked = {*names} - {*record.unmerged} if record.unmerged else set()
+        cells = [each.node.cells.get(cell) for name, each in machines.items() if name in asked and each.process.alive]
+        asked.update(name for each in cells if each for name in each.context.former() if name not in record.unmerged)
+        return [machine for name, machine in machines.items() if name in asked]
 
     def _forgotten(self, cell: int, record: Record) -> bool:
         """Its epoch was served by a process that has died, and no disk that answered knows that. So it may recur."""
@@ -337,4 +340,10 @@ class Watch:
 
 
 def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
-    return Replies(machine.folder.contents.get(cell)).lengths
+    """A log still shows a tail that its running process has dropped, but the next one will not."""
+    replies = Replies(machine.folder.contents.get(cell))
+    copy = machine.node_for(cell).copies.get(cell) if machine.process_for(cell).alive else None
+    for name, session in copy.table.sessions.items() if copy else ():
+        if name in replies.texts and replies.texts[name].startswith(session.tokens.tobytes()):
+            replies.lengths[name] = len(session.tokens)
+    return replies.lengths
