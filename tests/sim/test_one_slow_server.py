@@ -19,10 +19,11 @@ def founding(servers):
 
 def test_a_server_that_is_late_for_a_founding_takes_on_no_far_cell():
     sim = founding(14)
+    sim.store.delay_s = 0.4  # as when a whole fleet writes, so that each founder takes a census
     late = sim.machines["s13"]
     late.node._peers.send = lambda *message, **options: None
     held, far = set(late.node.cells), range(6)
-    sim.run_until(lambda: all(map(sim.serving, far)), 5, "the far cells to be founded")
+    sim.run_until(lambda: all(map(sim.serving, far)), 8, "the far cells to be founded")
     assert all(sim.record(cell).unmerged == ("s13",) for cell in far)
     del late.node._peers.send
     sim.run_until(lambda: not any(sim.record(cell).unmerged for cell in far), 3, "the doubt to end")

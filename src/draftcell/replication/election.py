@@ -9,7 +9,7 @@ from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of, on_site
 from draftcell.replication.context import Context
-from draftcell.replication.enquiry import Enquiry
+from draftcell.replication.enquiry import Enquiry, latecomers
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import line_of
 
@@ -142,8 +142,9 @@ class Election:
         names = self._named + poll.holders * (waited_s > LATE_S or not poll.listed)
         self._enquiry.ask(poll.outsiders, now)
         self._unanswered_at = dict.fromkeys(poll.outsiders, now) | self._unanswered_at
+        spared = latecomers(context, poll.record) * (waited_s < GIVE_UP_S)
         for name in dict.fromkeys(names):
-            if name != context.me.name and (poll.listed or not self._rests(name, now)):
+            if name not in (context.me.name, *spared) and (poll.listed or not self._rests(name, now)):
                 self._asked_at[name] = now
                 self._unanswered_at.setdefault(name, now)
                 context.send(name, PreVote(context.cell, int(now * 1000)))

@@ -7,9 +7,19 @@ servers are then given a moment only, so that a dead one does not keep a new sta
 
 from math import inf
 
-from draftcell.protocol.peer import PreVote, Witness
+from draftcell.protocol.peer import PreVote, Record, Witness
 from draftcell.replication.context import Context
+from draftcell.replication.inheritance import FOUNDING
 from draftcell.replication.timing import GIVE_UP_S, LATE_S
+
+
+def latecomers(context: Context, record: Record | None) -> list[str]:
+    """Those that a founding has just gone without, and that are no candidates.
+
+    Any but the founder's question would make such a server take on the cell, and so every cell of a new fleet.
+    """
+    missing = record.unmerged if record and record.version == FOUNDING else ()
+    return [name for name in missing if name not in context.candidates]
 
 
 class Enquiry:

@@ -18,8 +18,8 @@ from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.replication.catch_up import CatchUp
 from draftcell.replication.context import Context
+from draftcell.replication.enquiry import latecomers
 from draftcell.replication.follower import Follower, Stage
-from draftcell.replication.inheritance import FOUNDING
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, LIVE_S
 from draftcell.sessions import lines, waits
 
@@ -133,9 +133,7 @@ class Streams:
                     self._begin_catch_up(follower, now)
 
     def _spares(self, follower: Follower, record: Record, now: float) -> bool:
-        """A call makes a server take on the cell, and one that is slow at a founding would get one from every cell."""
-        outsider = follower.name in record.unmerged and follower.name not in self._context.candidates
-        return outsider and record.version == FOUNDING and now < follower.joined_at + AUDIT_S
+        return follower.name in latecomers(self._context, record) and now < follower.joined_at + AUDIT_S
 
     def _backed(self, record: Record, now: float) -> bool:
         listed = filter(None, map(self._in_sync.of, record.standbys))
