@@ -199,13 +199,30 @@ def test_a_server_starts_from_its_own_copy_while_the_store_is_down_and_replaces_
             db.execute("BEGIN EXCLUSIVE")
             fleet.start("c")
             until(lambda: has(fleet, "c", file))
-            assert "the record store does not answer" in apply(fleet, file, revoked=("thief",)).stderr
+            assert "the record store does not answer" in apply(fleet, file, retention_s=2000).stderr
             assert "3 of 3 servers up" in fleet.run("status", file=file).stdout
         fleet.kill("c")
         whole = (kept := tmp_path / "c" / "settings.json.gz").read_bytes()
         kept.write_bytes(whole[:40] + bytes([whole[40] ^ 1]) + whole[41:])
         fleet.start("c")
         until(lambda: has(fleet, "c", file))
+
+
+def test_a_name_is_revoked_while_the_store_is_down_and_an_absent_server_hears_of_it_later(tmp_path):
+    with real_fleet(tmp_path, "abcd", workers={"b": 2}) as fleet:
+        file = desk(fleet)
+        assert apply(fleet, file).returncode == 0
+        before, rival = stored(fleet), shutil.copy(file, tmp_path / "rival.toml")
+        fleet.kill("d")
+        with closing(sqlite3.connect(tmp_path / "records.sqlite", isolation_level=None, timeout=30)) as db:
+            db.execute("BEGIN EXCLUSIVE")
+            assert apply(fleet, file, revoked=("thief",)).returncode == 3
+            assert all(json.loads(fleet.http(name, "/settings")[1])["settings"]["revoked"] for name in "abc")
+            assert "this is not an edit of" in apply(fleet, rival, revoked=("other",)).stderr
+        assert fleet.run("reload", "a", file=file).returncode == 0
+        until(lambda: stored(fleet) != before)
+        fleet.start("d")
+        until(lambda: all(has(fleet, name, file) for name in "abcd"))
 
 
 def test_what_needs_a_restart_waits_for_one_and_a_server_that_was_away_makes_its_own(tmp_path):

@@ -14,16 +14,17 @@ from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
 from draftcell.editions.edition import Edition, FleetFile, latest, next_edition
-from draftcell.editions.shelf import Shelf, Shelved
+from draftcell.editions.shelf import Sealed, Shelf, Shelved
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.peer import Record
 from draftcell.records.client import opened_for_command
 from draftcell.records.lineage import decoded
-from draftcell.records.store import LINEAGE, Store
+from draftcell.records.store import LINEAGE, Store, StoreError
 from draftcell.settings import Fleet, ServerSettings, check_addresses
 
 UNKNOWN = "unknown"  # stands for the settings of a fleet that has run, if nothing that answers has them
+NO_NAMES = {"revoked": ()}
 
 Answers = Mapping[str, ServerStatus | AdminError]
 
@@ -40,6 +41,7 @@ def apply(
     A refused edit changes nothing. Exits with 3 if only servers that do not answer are left, each of which takes the
     settings when it returns, and with 1 if another server has not taken them. It is safe to run again.
     The file gets a line `edition = ...`, by which the next run knows what it is an edit of.
+    While the record store is down, only `revoked` can be changed.
 
     Examples: `draftcell apply --fleet fleet.toml --check`, `draftcell apply --fleet fleet.toml --deleting 7`
 
@@ -62,10 +64,15 @@ async def apply_file(
     file = FleetFile(path)
     check_addresses(fleet := file.fleet(Edition(file.shared)))
     async with opened_for_command(file.own.records) as store, AdminClient(fleet) as admin:
-        shelf = Shelf(store, file.own)
-        found = await shelf.read()
+        shelf, down = Shelf(store, file.own), None
+        try:
+            found = await shelf.read()
+        except StoreError as error:
+            found, down = Shelved(None, Sealed(), None), error
         servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
         answers, known = await _survey(admin, file, servers, found)
+        if down and not (known and all(each.settings | NO_NAMES == file.shared | NO_NAMES for each in known)):
+            raise StoreError(f"{down}. Without it, only `revoked` can be changed, on servers that answer")
         edition = _edit(file, known, answers, deleting, over)
         await _check_sites(store, fleet, [file.fleet(each) for each in known if each.settings], answers, deleting)
         await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
@@ -74,12 +81,14 @@ async def apply_file(
             raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
         if check:
             return 0
-        if not (shelf.holds(found, edition) or await shelf.write(found, edition)):
+        if not (down or shelf.holds(found, edition) or await shelf.write(found, edition)):
             raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
     if not file.note_base(edition.id):
         print(f'cannot write {path}, so put edition = "{edition.id}" at its top', file=sys.stderr)
     told = [server for name, server in servers.items() if name in answering(answers) or fleet.server(name)]
-    return _report(fleet, edition, await reload_all(fleet, told))
+    if down:
+        print("the record store does not answer. It gets the edition once it does, and only then do absent servers")
+    return _report(fleet, edition, await reload_all(fleet, told, msgspec.json.encode(edition) if down else b""))
 
 
 def _servers(*fleets: Fleet) -> dict[str, ServerSettings]:

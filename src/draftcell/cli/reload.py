@@ -39,7 +39,9 @@ def reload(*servers: str, fleet: FleetPath = LOCAL_FLEET) -> None:
     sys.exit(0 if done == len(chosen) else 1)
 
 
-async def reload_all(fleet: Fleet, servers: list[ServerSettings]) -> dict[str, ServerStatus | AdminError]:
+async def reload_all(
+    fleet: Fleet, servers: list[ServerSettings], edition: bytes = b""
+) -> dict[str, ServerStatus | AdminError]:
     async def ask(server: ServerSettings) -> ServerStatus | AdminError:
         try:
             client = admin
@@ -48,7 +50,9 @@ async def reload_all(fleet: Fleet, servers: list[ServerSettings]) -> dict[str, S
             except ExpiredError:  # which only a reload can mend
                 client = lenient
             async with turns:
-                return await client.call("POST", server, "/reload", RELOAD_WITHIN_S)
+                return await client.call(
+                    "POST", server, "/settings" if edition else "/reload", RELOAD_WITHIN_S, edition
+                )
         except AdminError as error:
             return error
 

@@ -171,6 +171,7 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
             web.post("/reload", access.guard(partial(admin.order, "reload"), "admin", "reload")),
             web.post("/restart", access.guard(partial(admin.order, "restart"), "admin")),
             web.get("/settings", access.guard(admin.settings, "admin")),
+            web.post("/settings", access.guard(partial(admin.order, "take"), "admin")),
             web.post("/settings/check", access.guard(partial(admin.order, "check"), "admin")),
         ]
     )

@@ -26,7 +26,7 @@ from draftcell.settings import Fleet
 
 JOIN_EVERY_S = 2.0
 
-Order = Literal["settings", "check", "reload", "restart"]
+Order = Literal["settings", "check", "take", "reload", "restart"]
 Obey = Callable[[Order, bytes], Awaitable[str]]
 
 
@@ -107,7 +107,7 @@ class Keeper:
             return await self._check(decoded(body, Edition))
         async with self._one_at_a_time:
             try:
-                return await self._read_again()
+                return await (self._read_again() if order == "reload" else self._take_given(decoded(body, Edition)))
             except UserError as error:
                 raise UserError(f"{error}; nothing was reloaded") from error
 
@@ -134,6 +134,12 @@ class Keeper:
         if file.shared not in ({}, self._file.shared, (edition := self._to_run(file)).settings):
             raise UserError(f"{file.path} was edited, but this fleet's settings now come from `draftcell apply`")
         return await self._take(file, edition)
+
+    async def _take_given(self, edition: Edition | None) -> str:
+        """While the record store is down. It gets the edition later, as if it had lost it."""
+        if edition is None or not (edition == self._edition or edition.follows(self._edition)):
+            raise UserError(f"this is no edit of its edition, {self._edition.id}")
+        return await self._take(FleetFile(self._file.path), edition)
 
     async def _look(self) -> str | None:
         """Bring the store's edition and this one into line. Returns what `_take` did, if that was needed."""

@@ -186,7 +186,7 @@ def parent_app(parent: "Parent") -> web.Application:
             web.get("/status", admin.status),
             web.get("/metrics", admin.metrics),
             web.get("/live", admin.through_one),
-            *(web.post(path, admin.through_one) for path in ("/reload", "/restart", "/settings/check")),
+            *(web.post(path, admin.through_one) for path in ("/reload", "/restart", "/settings", "/settings/check")),
             web.post(f"{CELL}/recover", admin.through_one),
             web.post("/drain", admin.command),
             web.delete("/drain", admin.command),
