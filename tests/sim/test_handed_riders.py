@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from sim.test_notices import App
-from simulated import LONG, Probe, fleet, flowing, running, target
+from simulated import LONG, Probe, fleet, flowing, running, stored, target
 
 from draftcell.cell.handover.riders import Riders, resumes
 from draftcell.engine.seating.session_manager import SessionManager
@@ -179,3 +179,19 @@ def test_a_handed_rider_that_resumes_on_a_new_link_is_not_challenged():
     (again := Probe(sim)).resume(LONG, 1)
     sim.run_for(0.2)
     assert again.all(wire.Admit) and not again.all(wire.Refuse | wire.Wait)
+
+
+def test_a_rider_whose_move_only_the_successor_has_heard_of_is_not_resumed():
+    sim = running(2, 2, servers=4)
+    links = {name: Probe(sim, machine) for name, machine in sim.machines.items()}
+    links["s0"].ask(LONG)
+    old, there = sim.primary(), Probe(sim, cell=1)
+    sim.run_for(1)
+    old.node.cells[0]._departures.asked = lambda *_: None
+    there.resume(LONG, len(links["s0"].tokens()), from_cell=0)
+    sim.run_for(0.1)
+    drain(sim)
+    there.wait_for(wire.Admit)
+    left = stored(sim, LONG)
+    sim.run_for(2)
+    assert stored(sim, LONG) == left

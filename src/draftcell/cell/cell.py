@@ -52,7 +52,7 @@ class Cell:
         self._relayed = RelayedPhones(context, resources.listener, self.connections)
         self._riders: riders.Riders | None = None  # for the first moments after a planned handover to this server
         self._handing_over = ""  # the primary that last asked this server to take the cell
-        self._departures = Departures(context, resources)
+        self._departures = Departures(context, resources, self._moved_on)
         self._syncs = Delays()
         self._consider_at = self._listen_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
@@ -216,8 +216,6 @@ class Cell:
         if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
         if isinstance(message, peer.Fetch):
-            if self._riders:
-                self._riders.spoken.add(message.phone)
             self._departures.asked(sender.name, message, service, now)
         elif isinstance(message, peer.Resumes):
             if self._riders and service and (request := service.primary.request) and request.epoch == message.epoch:
@@ -258,6 +256,10 @@ class Cell:
         self._relayed.peer_lost(name)
         if self.service is not None:
             self.service.helpers.lost(name)
+
+    def _moved_on(self, phone: str) -> None:
+        if self._riders:
+            self._riders.spoken.add(phone)
 
     def _prepare(self, sender: Member, prepare: peer.Prepare, now: float) -> None:
         role = self.replica.role

@@ -8,6 +8,7 @@ primaries do not reach each other, the record's other servers carry the question
 """
 
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -26,7 +27,8 @@ NAMED = 3  # verifiers of a session's engine, since its new cell may have none n
 class Departures:
     """Owns the questions that this server could not answer when they came."""
 
-    def __init__(self, context: Context, resources: Resources) -> None:
+    def __init__(self, context: Context, resources: Resources, left: Callable[[str], object]) -> None:
+        self._left = left  # is told each phone whose reply is stopped
         self._context = context
         self._resources = resources
         self._kept: deque[tuple[float, str, Fetch]] = deque(maxlen=MAX_SEATS)
@@ -47,6 +49,7 @@ class Departures:
             until, sender, fetch = self._kept.popleft()
             if now <= until:
                 service.session_manager.moved_away(fetch.phone, fetch.session, now)
+                self._left(fetch.phone)
                 doubt = service.primary.doubt
                 sure = doubt.sure(fetch.phone, fetch.session, self._context.copy.table.get(fetch.session))
                 sure |= fetch.phone == OPERATOR  # a notice is named by its hash
