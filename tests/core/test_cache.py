@@ -76,3 +76,53 @@ def test_two_copies_of_a_request_that_share_different_blocks_use_one_entry():
     verifier.submit([job], results.append)
     world.run_to(world.now + 1)
     assert len(results[1].verdicts[0].tokens) == 1
+
+
+class Running:
+    """One text whose bare check has yielded a token, which is not committed."""
+
+    def __init__(self, cache_tokens=100):
+        self.world = World(1)
+        self.verifier = HashVerifier(ModelSettings(prefill_token_ms=0.01, cache_tokens=cache_tokens), self.world)
+        self.cache, self.request = Cache(self.verifier), Request("x" * 40, 1, 99)
+        self.text = self.cache.open(b"a", self.request, array("I"))
+        self.job, self.yielded = self.check(self.text)
+
+    def verify(self, job, space):
+        results = []
+        self.verifier.submit([job], results.append)
+        self.world.run_to(self.world.now + 1)
+        self.cache.verified([job], results[0].verdicts, space.reserved)
+        assert results[0].cached == self.cache.held == self.cache.promised
+        return results[0].verdicts[0].tokens
+
+    def check(self, text):
+        job, space = Job(b"a", self.request, text.tokens, len(text.tokens), []), Space(0, 1, 100)
+        assert self.cache.check(text, job, 100, space)
+        return job, self.verify(job, space)
+
+    def run_on(self):
+        if fits := self.cache.run_on(self.job, self.yielded, space := Space(0, 1, 100)):
+            self.yielded = self.verify(self.job, space)
+        return fits
+
+
+def test_a_check_runs_on_until_the_cache_is_full_and_leaves_the_reply_alone():
+    run = Running(cache_tokens=14)
+    assert [run.run_on() for _ in range(4)] == [True, True, True, False]
+    assert (run.job.ran, len(run.text.tokens)) == (3, 0)
+
+
+def test_a_check_does_not_run_on_once_another_holder_has_checked_the_text():
+    run = Running()
+    run.check(run.cache.open(b"a", run.request, array("I")))
+    assert not run.run_on()
+
+
+@pytest.mark.parametrize("same", [True, False])
+def test_what_a_run_left_in_the_cache_serves_only_the_same_reply(same):
+    run = Running()
+    assert run.run_on() and run.run_on()
+    first, second = run.job.tokens
+    run.text.tokens.extend([first, second, *run.yielded] if same else [*run.yielded, second, first])
+    assert run.check(run.text)[0].cached == (13 if same else 0)

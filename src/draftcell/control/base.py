@@ -41,6 +41,7 @@ class Room(Struct, gc=False):
     first: Ints | None = None  # seats that are due, which take the first slots
     most_waited_s: float = np.inf  # a seat that has waited longer could not bear the loss of this turn
     price: float | None = None  # on a helper whose guests bid for their turns
+    running_on: int = 0  # further slots, that turns from earlier batches have
 
 
 class Outcome(Struct, gc=False):
@@ -52,6 +53,7 @@ class Outcome(Struct, gc=False):
     held: int  # drafted tokens still in hand after the commit
     remaining: int  # positions left in the reply; 0 if it ended, and then `stop` follows
     guessed: int = 0  # tokens committed besides `gained`, where the server's guesses are counted apart from the draft
+    ran: int = 0  # of `gained`, the tokens from the turn's earlier batches
 
 
 class Controller:
@@ -173,6 +175,10 @@ class Controller:
         """The waiting seats that the process has the CPU to give a turn that is not due."""
         rest_s = self.cost.cpu.rest_s
         return self.waiting & (self.served_at <= now - rest_s) if rest_s else self.waiting
+
+    def may_run_on(self, seat: int) -> bool:
+        """Whether a turn that had no draft may go on in the next batch, without being picked again."""
+        return False
 
     def waits_s(self, now: float) -> Floats:
         """By seat, the time since its last turn. It is negative for a seat that is in a batch or wants no turn."""
@@ -304,7 +310,7 @@ class Controller:
         for each in outcomes:
             if (guessed := unaided.get(seat := each.seat)) is not None:
                 checked = ceil(each.checked * (1 - guesses.share)) if steps[seat] else 0
-                each = Outcome(seat, checked, each.gained - guessed, each.held, each.remaining, guessed)
+                each = Outcome(seat, checked, each.gained - guessed, each.held, each.remaining, guessed, each.ran)
             parts.append(each)
         return parts
 

@@ -155,7 +155,7 @@ class CellMeter:
         self.tokens += tokens
         self.drafts += drafts
         self.drafted += drafted
-        self.accepted += tokens - len(outcomes)
+        self.accepted += tokens - len(outcomes) - sum([outcome.ran for outcome in outcomes])
         if (save_s := now - committed_at) > ANSWER_S:  # the phones may have been served by a successor meanwhile
             self._doubtful.append((now, (waits, firsts, save_s)))
         else:

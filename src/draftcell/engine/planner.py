@@ -60,7 +60,7 @@ class BatchPlanner:
         cells = [scheduler for scheduler in schedulers if scheduler.serving(now)]
         if not (cells or lender.has_guests or any(prefill.queue.waiting.values())):
             return None
-        wanted, recovering = sum(cell.controller.ready(now) for cell in cells), prefill.recovering()
+        wanted, recovering = sum(cell.wanted(now) for cell in cells), prefill.recovering()
         if queued and (recovering or wanted + lender.due < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
@@ -205,7 +205,7 @@ class BatchPlanner:
         for cell, first in sorted(zip(cells, due, strict=True), key=lambda pair: pair[0].turns_due):
             kept -= len(first)
             free = min(space.slots, space.tokens)
-            spends = drafted and cell.controller.ready(space.now) and (free - kept > len(first) or not taken)
+            spends = drafted and cell.wanted(space.now) and (free - kept > len(first) or not taken)
             slots = min(max(free - kept if spends else 0, len(first)), free)
             most = min(ceil(each * slots), space.tokens - slots - kept - cell.placement.with_checks)
             room = Room(slots, drafted_tokens=most, seats=cell.checkable(), due=not spends, first=first[:slots])

@@ -12,6 +12,7 @@ from draftcell.engine.lending.placement import Placement
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
+from draftcell.engine.runs import Runs, Step
 from draftcell.engine.seating.account import Accounts
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import STAFF_AHEAD_S, STARTING, Seat
@@ -57,6 +58,7 @@ class CellScheduler:
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self.deadlines = Deadlines(self.controller, self._deadlines_bind)
         self._acks = Acks(outbox, self.controller.uploads)
+        self._runs = Runs(placement.prefill.cache, self.controller)
         self._accounts = accounts
         self._ending: deque[float] = deque()  # for each reply whose last ack is held, when the one before went out
         self.verifier = verifier
@@ -175,6 +177,10 @@ class CellScheduler:
     def ready(self, now: float) -> int:
         return self.controller.ready(now) if self.serving(now) else 0
 
+    def wanted(self, now: float) -> int:
+        """Slots of the next batch at home."""
+        return self.controller.ready(now) + len(self._runs.waiting)
+
     def longest_wait_s(self, now: float) -> float:
         """Since an ack went out, among the sessions that are owed another."""
         acked_at = np.frombuffer(self.meter.served_at)[self.controller.active]
@@ -188,16 +194,17 @@ class CellScheduler:
         return ready if growing is None else ready & growing
 
     def take_at_home(self, room: Room, space: Space) -> list[Turn]:
+        running_on, ended = self._runs.resume(room, space)
+        self._commit(space.now, ended, None)
         turns, placement = self.take(space.now, room), self.placement
         if not placement.prefill.needed:
             space.slots -= len(turns)
             space.tokens -= len(turns) + sum([len(job.draft) for _, job in turns])
             space.keys.update([job.session for _, job in turns])
-            return turns
-        if unfit := placement.check(turns, space):
+        elif unfit := placement.check(turns, space):
             self._give_back(space.now, unfit)
             turns = [(seat, job) for seat, job in turns if seat.job is job]
-        return turns
+        return running_on + turns
 
     def take(self, now: float, room: Room) -> list[Turn]:
         turns = []
@@ -218,29 +225,39 @@ class CellScheduler:
 
         `lent_by` is the engine of the helper that gave the verdicts, if one did.
         """
+        steps = list(zip(turns, verdicts, strict=False))
+        self._commit(now, self._runs.keep(now, steps) if lent_by is None else steps, lent_by)
+        self._give_back(now, turns[len(verdicts) :])
+
+    def _commit(self, now: float, steps: list[Step], lent_by: int | None) -> None:
         engine = self.placement.prefill.engine if lent_by is None else lent_by
-        outcomes, gained, finished, empty = [], [], [], turns[len(verdicts) :]
+        outcomes, gained, finished, empty = [], [], [], []
         clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
-        for (seat, job), verdict in zip(turns, verdicts, strict=False):
+        for (seat, job), verdict in steps:
             session, tokens = seat.session, verdict.tokens
             if verdict.spent_s:
                 self._accounts.followed(seat.phone, verdict.spent_s, now)
             if seat.job is not job or session is None:
                 continue  # the session has moved on without this turn
+            position = job.position
+            if ran := job.ran:
+                position -= ran
+                tokens = [*job.tokens[position:], *tokens]
+                ran = len(tokens) - 1
             if not tokens:
                 empty.append((seat, job))
                 continue
-            if job.position != len(session.tokens) or session.finish:
-                raise BrokenPromiseError(f"position {job.position} of session {session.id.hex()} is already committed")
+            if position != len(session.tokens) or session.finish:
+                raise BrokenPromiseError(f"position {position} of session {session.id.hex()} is already committed")
             if session.engine != engine:
                 raise BrokenPromiseError(f"session {session.id.hex()} was checked by another engine than its own")
             session.tokens.fromlist(tokens)
             session.finish, session.touched = verdict.finish, clock
-            add_piece(session.piece(job.position))
+            add_piece(session.piece(position))
             held = drafts[seat.number]
             held.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
-            outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), held.steps, remaining))
+            outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), held.steps, remaining, 0, ran))
             gained.append(seat)
             seat.job = None
             if verdict.finish:
@@ -263,6 +280,7 @@ class CellScheduler:
         self.outbox.flush()
 
     def tick(self, now: float) -> None:
+        self._commit(now, self._runs.overdue(now), None)
         if self._write_orders(now):
             self.outbox.flush()
         else:

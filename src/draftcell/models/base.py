@@ -40,6 +40,7 @@ class Job(Struct, gc=False):
     cached: int = 0  # tokens of the own text that the verifier holds; it drops any that it has beyond them
     prefill: int = 0  # tokens of the own text to add to those
     check: bool = True  # only if the text is then whole; a job that is not checked yields no token
+    ran: int = 0  # the last tokens before `position`, that earlier batches of this turn have yielded
 
     def usable_rows(self, vocabulary: int, deepest: int) -> dict[tuple[int, int], int]:
         """The draft as a map from a row and a token to the row that holds that token. Row 0 is the end of the text.

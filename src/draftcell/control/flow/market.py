@@ -76,6 +76,11 @@ class Market:
         """The primary is short of time."""
         return self.message_price > DEAREST_MESSAGE / 2
 
+    @property
+    def runs(self) -> bool:
+        """Fillers' turns may last for several batches."""
+        return self._cost.cpu.run_s > self.turn_s
+
     def bought(self, now: float, slots: int, price: float) -> None:
         """On a helper. Plans follow the mean price of the verifiers that the cell uses."""
         self._bought += slots

@@ -48,8 +48,9 @@ class Flow(Controller):
         self._planned_beat_s = 0.0
         self._planning: Iterator[None] = iter(())
         self._longest = 4 * SPARE_LENGTHS
-        self._picked = np.zeros((MAX_SEATS, 2))  # when, and in which batch
-        self._batch = 0  # the one whose outcomes are being taken
+        self._picked = np.zeros((2, MAX_SEATS))
+        self._picked_at, self._picked_in = map(one_by_one, self._picked)
+        self._running_on = 0  # turns, in the last batch
         self._useful = np.zeros(MAX_SEATS, np.int64)
 
     def seat(self, seat: int, phone: str, now: float) -> None:
@@ -91,13 +92,16 @@ class Flow(Controller):
     def outbidding(self, now: float, prices: Floats | float) -> Flags:
         return self.rested(now) & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
 
+    def may_run_on(self, seat: int) -> bool:
+        return self.bidders[seat].filler and not self._held[seat] and seat not in self.guesses.checking
+
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
-        if outcomes:
-            picked_at, self._batch = self._picked[outcomes[0].seat].tolist()
-            self.market.turned(now - picked_at, sum([outcome.gained for outcome in outcomes]) / len(outcomes))
+        if outcomes and not outcomes[-1].ran:
+            tokens = sum([outcome.gained - outcome.ran for outcome in outcomes]) + self._running_on
+            self.market.turned(now - self._picked_at[outcomes[-1].seat], tokens / (len(outcomes) + self._running_on))
         return super().verified(now, outcomes)
 
     def _fill(self, now: float, room: Room) -> tuple[Ints, Ints]:
@@ -121,9 +125,10 @@ class Flow(Controller):
             seats = seats[bids[seats] > (cutoff if cutoff > FREE_SLOT else -np.inf)]
         elif cutoff >= SURE:  # all were due, which says nothing about the price unless nobody was left out
             cutoff = market.least_price if np.count_nonzero(self.waiting) <= slots else market.slot_price
-        if len(seats):
+        self._running_on = room.running_on
+        if count := len(seats) + room.running_on:
             # Slots that the process cannot fill are not cheap.
-            market.picked(now, len(seats), max(cutoff, market.slot_price) if resting else cutoff, home)
+            market.picked(now, count, max(cutoff, market.slot_price) if resting else cutoff, home)
         return self._taken(now, seats)
 
     def _buy(self, now: float, room: Room) -> tuple[Ints, Ints]:
@@ -143,7 +148,7 @@ class Flow(Controller):
 
     def _taken(self, now: float, seats: Ints) -> tuple[Ints, Ints]:
         self._auction.withdraw(seats)
-        self._picked[seats] = now, self.market.batches
+        self._picked[0, seats], self._picked[1, seats] = now, self.market.batches
         return seats, np.minimum(self.held[seats], self._useful[seats])
 
     def _count_tokens(self, seats: Ints, lengths: Ints, most: int) -> Ints:
@@ -173,7 +178,7 @@ class Flow(Controller):
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         bidder = self.bidders[seat := outcome.seat]
-        bidder.served(now, self._batch, outcome.checked, outcome.gained, outcome.guessed)
+        bidder.served(now, self._picked_in[seat], outcome.checked, outcome.gained, outcome.guessed)
         if bidder.overdue_s > STOPPED_S and self._timed[seat]:
             self.estimates.forget_drafter(seat)  # or it would go on giving up turns to wait for its drafts
         order = self._order(seat, now, outcome.held, outcome.remaining)

@@ -144,6 +144,27 @@ class Cache:
         space.slots, space.tokens, space.reserved = space.slots - 1, space.tokens - tokens, space.reserved + yields
         return True
 
+    def run_on(self, job: Job, yielded: list[int], space: Space) -> bool:
+        """Put a bare check in the batch again, after the token that it yielded. False if its text has since changed."""
+        if job.session in space.keys:
+            return False
+        reply: array[int] = job.tokens if job.ran else job.tokens[: job.position]  # type: ignore[assignment]
+        if self.whole:
+            entry, length = self._entries.get(job.session), job.cached + job.prefill + 1
+            if entry is None or entry.yielded is not yielded or entry.held != length or entry.job:
+                return False
+            if self.held + self._reserved >= self.limit:
+                return False
+            job.cached, job.prefill = length, 0
+            entry.job, entry.reply = job, reply
+            self._reserved += 1
+            space.reserved += 1
+        reply.append(yielded[0])
+        job.tokens, job.position, job.ran = reply, job.position + 1, job.ran + 1
+        space.keys.add(job.session)
+        space.slots, space.tokens = space.slots - 1, space.tokens - 1
+        return True
+
     def prefill(self, text: CachedText, most: int, space: Space) -> list[Job]:
         """Put up to `most` of the tokens that a text lacks in the batch, in order."""
         jobs = []
