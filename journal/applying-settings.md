@@ -45,7 +45,7 @@ All of these were settled by reasoning. The cases that decided them are tests in
 
 ## Limits
 
-- Nothing can be applied while the store is down, not even `revoked`.
+- While the store is down, [only `revoked`](bugs/nothing-applies-without-the-store.md) can be changed.
 - Servers do not compare the contents of the files that the settings name.
 - The check reads only a corpus's first 5,000 lines. A later fault makes each server keep its old edition, and `apply` exit with 1.
 - Restoring the store and every data folder together undoes an edit, as it does an erasure.

@@ -170,7 +170,7 @@ That does not excuse the product, since sound servers stood near most of those c
 3. **A founding can swamp a slow server.** Every cell asks every server. One that had lost 70% of its CPU was still working on hundreds of cells after 40 s, and 284 were in doubt for want of its answer.
    I replaced that machine before the run began, and the doubt ended within seconds.
 
-The report's table of faults gave the power cut 3.25 s, while its check of the promises found the 6.1 s. I have not traced that.
+The report's table of faults gave the power cut 3.25 s, while its check of the promises found the 6.1 s. That, the founding and the late resume [were traced later](one-slow-server.md).
 
 ## 270 stations again
 

@@ -10,7 +10,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | --- | --- | --- |
 | [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
-| [No edit can be applied while the record store is down, not even `revoked`](nothing-applies-without-the-store.md) | open | [designing `apply`](../applying-settings.md#limits) |
 | [Riders wait over 2 s when two helpers of a nearly full pool are lost at once](two-helpers-lost-at-once.md) | open | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
@@ -37,6 +36,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [No edit could be applied while the record store was down, not even `revoked`](nothing-applies-without-the-store.md) | fixed | [designing `apply`](../applying-settings.md#limits) |
 | [A running reply is refused when its phone changes link](running-reply-is-refused.md) | fixed | a second checker, on a hub held to two cores |
 | [A repeated resume loses the turn that is being checked](repeated-resume-loses-its-turn.md) | fixed | [the eleventh check of the promises](../promise-checks.md#the-eleventh-check-of-050) |
 | [Notices that keep changing keep a cell from its home](notices-keep-a-cell-from-home.md) | fixed | `chaos`, seed 384 of the fleet `notices` |

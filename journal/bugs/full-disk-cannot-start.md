@@ -55,4 +55,5 @@ An empty answer would let a recovery go on without them, so the cell waits for r
 Since the folder [left SQLite](../frames.md), a start writes nothing. So a full disk no longer stops one whose folder is damaged or has lost its stamp, and the server goes on without a restart once there is room.
 On a full tmpfs, a folder with a bad bit and no index gave 299 of its 300 sessions. The tests are now in `tests/disk/test_full_disk.py`, and none is expected to fail.
 
-The first start after an upgrade still needs room, to convert the folder. It says so and loses nothing.
+The first start after an upgrade still needs room, to convert the folder. It says so and loses nothing, and its cells go on without it as they do without a dead server.
+A fix would convert the folder in memory, for a case that the upgrade's steps already rule out. `test_an_old_folder_on_a_full_disk_gives_its_sessions` in `tests/disk/test_steps.py` is expected to fail.

@@ -18,11 +18,11 @@ A restarted server now [sees to its dark cells first](../metro.md#coming-back-fr
 Since then [the start is a tenth shorter, and a dead candidate is given 0.1 s](../dark-district.md). Beside a dead candidate, a cell still waits for its slowest live one.
 
 [The third run](../metro.md#the-third-run) resumed in 2.05 s. With [all 270 stations](../metro.md#all-270-stations), 30 neighbours lost power, and 41 replies of one cell were late, after up to 6.1 s.
-That cell needed a server whose host withheld a third of its CPU, and which took 4.9 s to start.
+That cell needed a server whose host withheld a third of its CPU, and which took 4.9 s to start. Such a server [is now asked less, and does not lead](../one-slow-server.md#the-recovery). Beside a dead one its copy is still needed.
 
 ## The test
 
 `tests/sim/test_dark_cells_first.py` holds the order of the work. The simulator resumes `district-power-cut` in 2.1 s.
 
-The second test in `tests/sim/test_starved_servers.py` is expected to fail. One candidate is dead, and the home starts 3.5 s after the repair, a hundred times slower than the others. On four seeds its eight riders waited 8.5 to 12.7 s.
-With the same late start at the usual speed, they wait 4.3 s.
+The second test in `tests/sim/test_starved_servers.py` is expected to fail. One candidate is dead, and the home starts 3.5 s after the repair, a hundred times slower than the others. Before that change, its eight riders waited 8.5 to 12.7 s on four seeds.
+With the same late start at the usual speed, they wait 4.3 s. With a start after 1 s, `tests/sim/test_one_slow_server.py` passes.

@@ -1,17 +1,26 @@
-# No edit can be applied while the record store is down, not even `revoked`
+# No edit could be applied while the record store was down, not even `revoked`
 
-State: open
+State: fixed
 
 Found by: [designing `apply`](../applying-settings.md#limits)
 
-## How it shows
+## How it showed
 
-`draftcell apply` says that the record store does not answer, and changes nothing. So a stolen token cannot be revoked until the store is back. Before the first `apply`, an edit of each server's file and a `reload` still work.
+`draftcell apply` said that the record store did not answer, and changed nothing. So a stolen token could not be revoked until the store was back. In 0.4.0, an edit of each server's file and a `reload` did that.
 
-## What causes it
+## What caused it
 
-The store's swap is what orders two operators' edits, and servers take an edition only from there.
+The store's swap is what orders two operators' edits, and servers took an edition only from there.
+
+## The fix
+
+If the store is down and only `revoked` has changed, `apply` hands the edition to each live server, which takes it if it follows its own. Servers already put back an edition that the store has lost, and absent servers get it that way.
+Other edits still wait, since the check of a site's machines needs the cells' records.
 
 ## The test
 
-None is expected to fail, since the simulator has no `apply`. `test_a_server_starts_from_its_own_copy_while_the_store_is_down_and_replaces_a_damaged_one` in `tests/ops/test_apply.py` shows the refusal.
+`test_a_name_is_revoked_while_the_store_is_down_and_an_absent_server_hears_of_it_later` in `tests/ops/test_apply.py`.
+
+## What it cost
+
+Two operators who do this at the same moment can leave servers with different editions. `apply` then exits with 1, and `--over` joins them. A server that returns before the store does lacks the edit until `apply` is run again.
