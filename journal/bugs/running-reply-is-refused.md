@@ -41,11 +41,17 @@ Only the last was built.
 That ack is called `Wait`, and has the reason in a further field. Only an ask is ever refused.
 
 - A resume that cannot go on is held, and the primary tries it again when the phone would have. That lasts for 30 s, within which a phone repeats it.
-- A link that must prove itself is pinged, and sent `Admit` and `Wait`. Its next resume follows the pong, so the proof is as before. It takes a round trip, where it took 0.3 s more.
+- A link that must prove itself is pinged, and sent `Admit` and `Wait`. Its next resume follows the pong, so the proof is as before.
 - A link that loses its seat is sent `Wait`. Two live apps with one session pass the seat at most four times a second, and both get the whole reply.
 - A phone whose ask is refused just after another link has admitted it resumes at once.
 
 `draftcell check`, and so the simulator, now fails a run in which an admitted session is refused. Histories record each `wait`, and the 2 s and 5 s count through it.
+
+## What was guessed wrong
+
+At bdb89a8f a challenge could be answered at once, which saved 0.25 s. But an `Admit` on a link that is not in use makes a phone resume, and the independent check's phones often resume on six links together.
+In `full-pool` one sent 200 requests a second, and then had no answer for 17 s, probably behind its own backlog. A phone is now challenged four times a second at most.
+That run also reported lost tokens. The check had taken a later sign of progress for the ack that follows an `Admit`, where a `Wait` had followed it.
 
 ## What it costs
 

@@ -371,7 +371,8 @@ class RecordCheck:
         if is_wait(event["message"]):
             if link.doubt and session:
                 self._refused_in_doubt(phone, ticket, session)
-            link.doubtful[ticket] += filter(None, [self._take_request(link, ticket)])  # a later one may replace it
+            if link.answering.pop(ticket, False) is False:  # or else it is all that follows that `Admit`
+                link.doubtful[ticket] += filter(None, [self._take_request(link, ticket)])  # a later one may replace it
             return
         if tag == ACK and event.get("size", 0) % ACK_BYTES:
             self._broken("padding", f"{who} got an ack of {event['size']} bytes")

@@ -3,6 +3,7 @@
 import pytest
 from simulated import LONG, Probe, events, fleet, flowing, running, target
 
+from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.holds import HELD_S
 from draftcell.protocol import phone as wire
 
@@ -54,13 +55,13 @@ def test_a_running_reply_that_goes_back_to_an_older_link_is_not_refused():
     assert not older.all(wire.Refuse)
 
 
-def test_an_older_link_has_the_reply_back_within_two_round_trips():
+def test_an_older_link_has_the_reply_back_once_it_has_repeated_its_resume():
     sim = running(1, fixed_ms=30, for_s=2)
     older = Obedient(sim)
     sim.run_for(0.2)
     (newer := Probe(sim)).ask(SHORT)
     older.resume(SHORT, 0)
-    sim.run_until(lambda: older.text, 0.15, "tokens on the older link", step_s=0.01)
+    sim.run_until(lambda: older.text, 0.4, "tokens on the older link", step_s=0.01)
     older.finish()
     assert older.text == target(SHORT) and not older.all(wire.Refuse) + newer.all(wire.Refuse)
 
@@ -85,6 +86,17 @@ def test_a_phone_whose_seat_a_late_resume_takes_has_it_back_at_once(any_phones):
     late.wait_for(wire.Wait, within_s=0.6)
     assert flowing(sim, 0.5) == {0} and not events(sim, "refuse")
     sim.conclude()
+
+
+def test_a_link_that_answers_every_challenge_at_once_sets_off_no_storm(monkeypatch):
+    sim = running(1, fixed_ms=30, for_s=2)
+    older = Obedient(sim)
+    sim.run_for(0.2)
+    Probe(sim).ask(SHORT)
+    monkeypatch.setattr(PhoneConnection, "ping", lambda *link: None)  # so it never proves itself
+    older.resume(SHORT, 0)
+    sim.run_for(2)
+    assert 4 <= len(older.all(wire.Wait)) <= 9
 
 
 def apart():

@@ -406,7 +406,9 @@ class SessionManager:
         if reason := objection or self._unfit(engine, request) or self._prefill.too_long(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
-        if self._contested(connection, ask.ticket) or self._overdrawn(connection, ask.ticket, name, request, now):
+        if self._contested(connection, ask.ticket, None, now):
+            return
+        if self._overdrawn(connection, ask.ticket, name, request, now):
             return
         seat = self._seats.by_phone.get(connection.phone)
         staff = connection.grant.staff
@@ -450,7 +452,7 @@ class SessionManager:
             if not self._at_hand(session):
                 self._unread[connection] = partial(self._resume, connection, resume, new=new)
                 return
-            if self._contested(connection, ticket, session):
+            if self._contested(connection, ticket, session, now):
                 return
             if self._overdrawn(connection, ticket, session.id, request, now):
                 return
@@ -532,13 +534,14 @@ class SessionManager:
         busy = seat.running or seat.state is STARTING
         return seat.connection if busy and seat.connection is not connection else None
 
-    def _contested(self, connection: PhoneConnection, ticket: int, session: Session | None = None) -> bool:
+    def _contested(self, connection: PhoneConnection, ticket: int, session: Session | None, now: float) -> bool:
         """True if the request may be older than the one in the seat. The link has then been told to ask again."""
         seat = self._seats.by_phone.get(connection.phone)
         holder = seat and self._holder(seat, connection)
         if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
             return False
         self._ask_again(connection, ticket, session, OTHER_LINK)
+        connection.account.refused(PHONE_TRIP_S, now)  # each answer sets off another request, perhaps on several links
         return True
 
     def _ask_again(self, connection: PhoneConnection, ticket: int, session: Session | None, reason: str) -> None:
