@@ -1,6 +1,6 @@
 """One run in which some servers get only a part of the CPU, as on a host that has sold its cores twice.
 
-python benchmarks/starved.py benchmarks/starved.toml OUT --servers s0 s2 [--part 0.25] [options of draftcell bench]
+python benchmarks/starved.py benchmarks/starved.toml OUT --servers s1=0.2 s2=0.5 [options of draftcell bench]
 
 The checker is told of no fault, so every wait is held to 2 s.
 """
@@ -19,11 +19,13 @@ import psutil
 LOGGED = {"catch-ups": "caught up", "lists": "the standbys in step are", "handovers": "handed over", "lost": "is lost"}
 
 
-def starve(bench, name, options):
+def starve(bench, options, name, part):
     """Its processes stop together, for spells of random length."""
     draw = random.Random(name)
-    time.sleep(options.after)
     with suppress(psutil.Error):
+        while not any("phones" in each.cmdline() for each in psutil.Process(bench.pid).children()):
+            time.sleep(0.1)
+        time.sleep(options.after)
         server = next(each for each in psutil.Process(bench.pid).children() if name in each.cmdline())
         processes, until = [server, *server.children(recursive=True)], time.monotonic() + options.seconds
         while time.monotonic() < until:
@@ -35,7 +37,7 @@ def starve(bench, name, options):
             finally:
                 for process in processes:
                     process.resume()
-            time.sleep(options.spell * options.part / (1 - options.part))
+            time.sleep(options.spell * float(part) / (1 - float(part)))
 
 
 def show(out):
@@ -53,16 +55,15 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("out", type=Path)
-    parser.add_argument("--servers", nargs="*", default=[])
-    parser.add_argument("--part", type=float, default=0.25, help="of the time, for which they run")
+    parser.add_argument("--servers", nargs="*", default=[], help="each with the part of the time for which it runs")
     parser.add_argument("--spell", type=float, default=0.05, help="the mean length of a stop, in seconds")
-    parser.add_argument("--after", type=float, default=18, help="seconds from the command's start")
-    parser.add_argument("--seconds", type=float, default=24)
+    parser.add_argument("--after", type=float, default=0, help="seconds from the start of the crowd")
+    parser.add_argument("--seconds", type=float, default=36)
     options, rest = parser.parse_known_args()
     command = ["draftcell", "bench", options.scenario, "--out", options.out, *rest]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as bench:
-        for name in options.servers:
-            threading.Thread(target=starve, args=(bench, name, options)).start()
+        for server in options.servers:
+            threading.Thread(target=starve, args=(bench, options, *server.split("="))).start()
     show(options.out)
 
 

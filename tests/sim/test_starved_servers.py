@@ -4,18 +4,15 @@ import pytest
 from simulated import events, running
 
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.world import ViolationError
 
 SOUND = Hardware(call_s=2e-6)
 STARVED_CALL_S = 2e-4
-LATE = pytest.RaisesExc(ViolationError, match="fair was broken")
 
 
 def starve(machine):
     machine.process._call_s = STARVED_CALL_S
 
 
-@pytest.mark.xfail(strict=True, raises=LATE, reason="starved-servers-in-a-metro.md")
 def test_riders_keep_their_turns_when_their_primary_is_starved_beside_sound_standbys():
     sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
     starve(sim.primary())

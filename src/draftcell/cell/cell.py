@@ -158,7 +158,7 @@ class Cell:
         cells = len(others) + self._second_in_line()
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
-        return Condition(healthy, resources.draining, *load, leads, *settings)
+        return Condition(healthy, resources.draining, *load, leads, *settings, resources.shortage.starved)
 
     def _second_in_line(self) -> bool:
         """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""

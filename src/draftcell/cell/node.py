@@ -12,6 +12,7 @@ from draftcell.cell.erasures.links import ErasureLinks
 from draftcell.cell.erasures.store import ErasureStore
 from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover.lag import Stalls
+from draftcell.cell.handover.shortage import Shortage
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Inbound, Peers, server_of
@@ -102,7 +103,7 @@ class Node:
         self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))
         runner = SliceRunner(share, clock) if share else BatchRunner(verifier, prefill, cost, clock, on_batch)
         loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, cost.cpu, clock)
-        parts = cost, loop, prefill, lender, self._listener, Stalls(clock)
+        parts = cost, loop, prefill, lender, self._listener, (stalls := Stalls(clock)), Shortage(stalls)
         self.resources = Resources(fleet, network, verifier, *parts, model or fleet.model_of(name))
         self.resources.fingerprints = self._peers.fingerprints
         self._piloted = False  # its model has been a pilot's
@@ -300,7 +301,7 @@ class Node:
     def _tick(self) -> None:
         now = self._clock.time()
         # Time that this process spent paused says nothing about the others.
-        elapsed_s, self._ticked_at = min(now - self._ticked_at, HEARTBEAT_S), now
+        elapsed_s = min(now - self._ticked_at, HEARTBEAT_S)
         next_at = now + (CALM_TICK_S if self._calm(now) else TICK_S)
         self._measure(now, next_at)
         self._clock.call_at(next_at, self._tick)
@@ -337,8 +338,10 @@ class Node:
         stalls, cost = self.resources.stalls, self.resources.cost
         stalls.tick(now, next_at, self.crowded)
         cost.late_s = stalls.late_s
-        seats = self.resources.seats() + self.lender.hosted
-        cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats)
+        seats, guests = self.resources.seats(), self.lender.hosted
+        cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats + guests)
+        self.resources.shortage.tick(now, now - self._ticked_at, seats, guests)
+        self._ticked_at = now
 
     def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:
         """The replies under way in the cells that this server may have to take over, and would keep seats for."""
@@ -387,7 +390,7 @@ class Node:
             return  # it must not say that the server lacks a cell that another worker has
         if isinstance(message, Need):
             lends = resources.prefill.needed or (resources.fleet.lend and not resources.draining)
-            if lends and self._may_help(message.cell):
+            if lends and self._may_help(message.cell) and not resources.shortage.starved:
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, Borrow):
             self.lender.borrowed(sender.name, message, None if resources.fleet.lend else self._own(message.cell))
@@ -395,6 +398,7 @@ class Node:
         elif isinstance(message, Warm):
             stock = self.lender.stock(message, resources.checked(), self._may_help(message.cell), resources.draining)
             stock.starting = resources.starting()
+            stock.leaving_s = 0.0 if resources.shortage.starved else stock.leaving_s
             self._send(sender.name, stock)
             resources.loop.wake()
         elif isinstance(message, Foresee):

@@ -6,10 +6,11 @@ from dataclasses import dataclass, field
 from statistics import median
 from typing import TYPE_CHECKING
 
-from draftcell.cell.handover.handover import Handover
+from draftcell.cell.handover.handover import SWAMPED, Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Load, Plight
+from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.policies import make_controller
 from draftcell.engine import engines
@@ -36,7 +37,7 @@ from draftcell.pool.forecast import STEPS, slots
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
-from draftcell.protocol.limits import FLOOR_SHARE, SEAT_KEPT_S
+from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
@@ -70,6 +71,7 @@ class Resources:
     lender: Lender
     listener: PhoneListener
     stalls: Stalls
+    shortage: Shortage
     model: ModelSettings  # as it was loaded, whatever the fleet file says now
     disk_only: bool = False
     draining: bool = False
@@ -237,8 +239,10 @@ class Service:
         disk_s = max(self._context.copy.stalled_s(now) - STEPS * stalls.late_s, 0.0)
         held_s = max(self.primary.unconfirmed_s(now) - STEPS * stalls.late_s, 0.0)
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
+        swamped = self._swamped(now)
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,
+            SWAMPED: STEPS * stalls.late_s * swamped,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             "its verifier has become slow": max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
@@ -255,7 +259,18 @@ class Service:
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
-        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts)
+        return Plight(
+            sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, swamped
+        )
+
+    def _swamped(self, now: float) -> bool:
+        """Any heir is at first. A hub's workers cannot see each other's moves, so its cells take turns to go."""
+        swamped_s = self._resources.shortage.swamped_s
+        if not swamped_s or (self.primary.epoch > 1 and now < self._began_at + PROMISED_RESUME_S):
+            return False
+        home, cell = self._context.candidates[0], self._context.cell
+        ahead = sum(each.home == home and each.id > cell for each in self._resources.fleet.cells)
+        return swamped_s > PROMISED_WAIT_S * ahead
 
     def _foretell(self, request: Request) -> None:
         """Helpers that check its riders prefill the new notice at once, and the other standbys when they are idle."""

@@ -15,6 +15,7 @@ from draftcell.engine.runner import BatchRunner
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Verdict, Verified
 from draftcell.ports import Clock
+from draftcell.replication.timing import TICK_S
 
 
 class BatchLoop:
@@ -67,6 +68,8 @@ class BatchLoop:
         """There may be work for an idle verifier."""
         if self._catching_up or not self.runner.idle or self.paused(now := self._clock.time()):
             return
+        if self._cpu.rest_s and now < self.runner.rested_at + TICK_S:
+            return  # it has just looked, and its sessions are resting
         if (until := self._lender.offers.hold_until(now)) <= now:
             self._step()
         elif until != self._held_until:

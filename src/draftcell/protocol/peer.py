@@ -202,6 +202,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     site: tuple[str, ...] = ()  # of this cell, by its fleet file
     retention_s: Count = 0  # likewise
     edition: Count = 0  # that file's number
+    starved: bool = False  # of CPU, so any other server had better do the work
 
     @property
     def retention(self) -> Retention:
@@ -221,7 +222,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
 
     def rank(self, sessions: int, home: bool = False) -> tuple[int, ...]:
         """Among the heirs to a cell, the least is best."""
-        return not self.willing, self.cold, self.lacks(sessions), not home, self.cells, self.seats
+        return not self.willing, self.cold, self.lacks(sessions), self.starved, not home, self.cells, self.seats
 
 
 class Step(Message):

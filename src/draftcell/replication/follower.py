@@ -6,6 +6,7 @@ from math import inf
 
 from draftcell.protocol.peer import Condition, Member, Write
 from draftcell.replication.catch_up import CatchUp
+from draftcell.replication.probation import Probation
 from draftcell.replication.timing import LATE_S
 
 MOST_OWED = 1000
@@ -33,6 +34,7 @@ class Follower:
         self.heard_at = now
         self.lost_at: float | None = None  # when its link closed
         self.late_at = -inf
+        self.probation = Probation()  # after it has fallen behind, in which it takes no other standby's place
         self.absent_at = -inf  # when a claim went ahead without it
         self.catch_up: CatchUp | None = None
         self.log_at = now  # when its catch-up will have gone on long enough to be logged
@@ -67,6 +69,10 @@ class Follower:
     @property
     def ailing(self) -> bool:
         return self.condition is not None and (not self.condition.healthy or self.condition.lag_s > LATE_S)
+
+    @property
+    def starved(self) -> bool:
+        return self.condition is not None and self.condition.starved
 
     @property
     def stalled(self) -> bool:

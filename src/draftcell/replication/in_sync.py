@@ -55,7 +55,8 @@ class InSyncSet:
                 follow(name)
         self._answering = []
         leaving: list[Follower] = []
-        most = context.standbys + RESERVES
+        starved: list[Follower] = []
+        most, listed = context.standbys + RESERVES, [member.name for record in records for member in record.standbys]
         for name in context.candidates:
             # Neighbours fail together, so once the first are all silent, none that has yet to answer is waited for.
             first, more = self._answering[:most], self._answering[most:]
@@ -64,9 +65,18 @@ class InSyncSet:
                 follower = follow(name)
                 patience_s = ABSENT_S + context.longest_round_trip_s([name])
                 if follower.stage != Stage.CALLING or now - follower.heard_at <= patience_s:
-                    (leaving if follower.draining else self._answering).append(follower)
+                    short = follower.starved and name not in context.site
+                    (leaving if follower.draining else starved if short else self._answering).append(follower)
+        # The starved only make up the number, and those who have the stream keep it.
+        starved.sort(key=lambda follower: (follower.name not in listed, not follower.fed))
+        sound = [follower for follower in self._answering if follower.stage != Stage.CALLING]
+        needed = most if starved and self.all_silent(sound, now) else max(most - len(sound), 0)
+        self._answering += starved[:needed]
         self._judge(now)
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
+        site = next((record.site for record in records if record.site), ())
+        # One that has lately faltered takes no listed standby's place, since every phone would have to dial it.
+        hopeful.sort(key=lambda f: (f in starved) if f.name in (*listed, *site) else 2 * (now < f.probation.until))
         hopeful.sort(key=lambda follower: follower.name in self.late or follower.name in self._unsteady)
         ailing = all(
             each.condition and not (each.condition.healthy and each.condition.leads)
@@ -77,12 +87,12 @@ class InSyncSet:
         leaving.sort(key=lambda follower: follower.stalled)
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
-        site = next((record.site for record in records if record.site), ())
         if site and {context.me.name, *self.preferred}.isdisjoint(site):  # likewise
             there = [each for each in followers.values() if each.name in site and each.stage != Stage.CALLING]
             self.preferred += [each.name for each in sorted(there, key=lambda each: each.name in self.late)[:1]]
-        listed = [member.name for record in records for member in record.standbys]
-        self.fed = {*listed, *self.preferred, *(name for name, each in followers.items() if not each.draining)}
+        spared = [each for each in starved[needed:] if each.name != context.candidates[0]]
+        others = (name for name, each in followers.items() if not (each.draining or each in spared))
+        self.fed = {*listed, *self.preferred, *others}
         for name in to_merge:
             if follow(name).stalled:  # it can give its copy, but take nothing
                 self.fed.discard(name)
@@ -142,6 +152,9 @@ class InSyncSet:
         self._confirming, self.late = confirming, [follower.name for follower in followers if late(follower)]
         for name in self.late:
             self.followers[name].late_at = now
+        for follower in followers:
+            if follower.starved or (follower.late_at == now and follower.confirming):
+                follower.probation.faltered(now)
         self._unsteady = [
             follower.name for follower in followers if follower.ailing and now - follower.late_at < GIVE_UP_S
         ]

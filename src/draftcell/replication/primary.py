@@ -459,9 +459,6 @@ class Primary:
         self._listed = {member: before.get(member, now) for member in self.membership.record.standbys}
         self.write([])  # those who are dropped hear of it too, in case the store is later rolled back to list them
         self._relisted_seq = self._streams.seq
-        for member in before:
-            if member not in self._listed and (follower := self.in_sync.of(member)) is not None:
-                follower.restart(now + LATE_S)
         gone = [m.name for m in before if m.name not in self.membership.record.names]
         dropped = f"; {', '.join(gone)} fell silent, left or gave way" if gone else ""
         if before != self._listed:

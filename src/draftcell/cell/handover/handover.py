@@ -28,6 +28,7 @@ RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use it
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
+SWAMPED = "its process is short of CPU"
 UNREACHED = "phones do not reach it"
 
 
@@ -102,6 +103,7 @@ class Handover:
     def _planned(self, fit: list[Successor], own: Condition, plight: Plight, now: float) -> bool:
         """True while a successor is awaited."""
         staying = [each for each in fit if not each.condition.draining]
+        homes = [each for each in staying if self._settled(each, now) and not each.condition.starved]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
             staying.sort(key=lambda s: (s.passed_over_at, s.condition.lacks(plight.sessions) > 0, not s.linked))
@@ -110,8 +112,10 @@ class Handover:
             return False
         elif now > self._relayed_since + RELAYED_S:
             reason, wanted = UNREACHED, sorted(staying, key=lambda s: (s.passed_over_at, -plight.relays.count(s.name)))
+        elif plight.swamped and not homes:
+            reason, wanted = SWAMPED, [each for each in staying if rule.relieves(plight, each.condition)]
         else:
-            reason, wanted = HOMEWARD, [each for each in staying if self._settled(each, now)]
+            reason, wanted = HOMEWARD, homes
         if not wanted:
             return False
         successor = wanted[0]
@@ -187,12 +191,13 @@ class Handover:
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at
         cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at, doubling=forced and not cooling)
+        planned = not forced or (reason == SWAMPED and not lag_s)
         unhealthy = lag_s > 0 or not context.condition().healthy
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         request = peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling)
-        request.hosts = {} if forced else self._hosts()
+        request.hosts = self._hosts() if planned else {}
         context.send(successor.name, request)
-        self.reason, self.asked = reason, "" if forced else successor.name
+        self.reason, self.asked = reason, successor.name * planned
         self._await(successor, ANSWER_S + 2 * successor.round_trip_s, now)
 
     def _await(self, successor: Successor, within_s: float, now: float) -> bool:

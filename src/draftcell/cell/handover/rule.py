@@ -56,6 +56,7 @@ class Plight(NamedTuple):
     stopping: bool = False  # a drain has had its last call
     pooled: bool = False  # other verifiers may take its turns
     hosts: Sequence[Load] = ()  # the helpers that do
+    swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
 
 
 def failing(own: Plight) -> bool:
@@ -80,6 +81,12 @@ def better(own_lag_s: float, their_lag_s: float) -> bool:
 
 def lagging(own: Plight, successor: Condition) -> bool:
     return failing(own) and better(own.lag_s, successor.lag_s)
+
+
+def relieves(own: Plight, successor: Condition) -> bool:
+    """A swamped primary need not wait for a deadline to be in danger, since a planned move costs its riders little."""
+    busy = successor.starved or successor.cells > 1 or successor.lacks(own.sessions)
+    return not busy and own.lag_s > 2 * successor.lag_s
 
 
 def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:

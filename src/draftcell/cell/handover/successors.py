@@ -100,7 +100,7 @@ class Successors:
             each.linked = said.phones >= phones or now > each.most_links[1] + patience_s
             if said.phones or not plight.sessions:
                 each.linked_at = now
-            each.lag_s = max(said.lag_s, self._delays.repeated_s)
+            each.lag_s = max(said.lag_s, self._delays.repeated_s) * (not plight.swamped)  # staying would cost as much
             each.gaps_s.append(each.gap_now_s(plight.load.batch_s, brief=True))
         home = self._context.candidates[0]
         fit = [s for s in self.listed if s.follower.confirming and s.condition.healthy and s.name not in in_sync.late]

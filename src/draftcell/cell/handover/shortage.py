@@ -1,0 +1,38 @@
+"""What a process gives up when it is short of CPU, in order.
+
+1. Its riders' turns that are not due, by rests (`control/estimates/cpu.py`).
+2. Its work for other servers. It says that it is *starved*, and they take their copies and their sessions elsewhere.
+3. Its cell, if it is still *swamped* and a standby would do better.
+"""
+
+from draftcell.cell.handover.lag import Stalls
+from draftcell.control.estimates.cpu import FULL_REST_TO_S, RESTS_FROM_S
+from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.replication.probation import Probation
+from draftcell.replication.timing import ANSWER_S, LATE_S
+
+OVERLOADED_S = 20.0, 320.0  # the first term and the longest. Long stalls show in an idle process too, and need less.
+
+
+class Shortage:
+    """Owns how far down that list one process is."""
+
+    def __init__(self, stalls: Stalls) -> None:
+        self.starved = False
+        self.swamped_s = 0.0  # for which its host has been to blame for that, or rests have not been enough
+        self._stalls = stalls
+        self._strain_s = 0.0  # for which it has needed rests, less the time since
+        self._faltering, self._overloaded = Probation(), Probation(*OVERLOADED_S)
+
+    def tick(self, now: float, elapsed_s: float, seats: int, guests: int) -> None:
+        """A process that gives no turns may be as busy as it likes, as when it takes several cells' archives."""
+        stalls = self._stalls
+        strain = min(stalls.late_s / RESTS_FROM_S - 1, 1) if seats or guests else -1
+        self._strain_s = min(max(self._strain_s + min(elapsed_s, LATE_S) * strain, 0.0), PROMISED_WAIT_S)
+        if stalls.stalling or (strain > 0 and self._strain_s > ANSWER_S) or (self.starved and stalls.lost_s > ANSWER_S):
+            self._faltering.faltered(now)
+        if strain > 0 and self._strain_s > ANSWER_S and seats and stalls.longest_s < ANSWER_S:
+            self._overloaded.faltered(now)
+        self.starved = now < max(self._faltering.until, self._overloaded.until)
+        swamped = (self.starved and stalls.lost_s > LATE_S) or stalls.late_s > FULL_REST_TO_S
+        self.swamped_s = (self.swamped_s + elapsed_s) * swamped

@@ -1,0 +1,105 @@
+"""A server that is short of CPU gives up its work for others, and then its cell. One that falters stays unlisted."""
+
+import logging
+
+from sim import test_prefill as cached
+from simulated import epochs, running
+
+from draftcell.lab.sim.machine import Hardware
+
+SOUND = Hardware(call_s=1e-6)
+LONG = {"count": 8, "reply_tokens": 3000}
+
+
+def in_bursts(sim, machines, stop_s, run_s, for_s):
+    for _ in range(round(for_s / (stop_s + run_s))):
+        for machine in machines:
+            machine.process.pause()
+        sim.run_for(stop_s)
+        for machine in machines:
+            machine.process.resume()
+        sim.run_for(run_s)
+
+
+def starve(sim, *names, for_s):
+    """No stop is long enough to make a standby late, or to lose a helper."""
+    in_bursts(sim, [sim.machines[name] for name in names], 0.2, 0.05, for_s)
+
+
+def fed(sim):
+    followers = sim.primary().node.cells[0].service.primary.in_sync.followers
+    return sorted(name for name, follower in followers.items() if follower.fed)
+
+
+def test_a_standby_that_keeps_falling_behind_is_soon_left_as_the_reserve_and_never_caught_up(caplog):
+    sim = running(LONG, servers=5, for_s=2)
+    with caplog.at_level(logging.INFO, "draftcell"):
+        caplog.clear()
+        in_bursts(sim, [sim.machines["s1"]], 0.5, 2.5, for_s=24)
+    assert 0 < caplog.text.count("s1 fell silent") <= 2
+    assert "caught up" not in caplog.text and sim.record(0).reserve.name == "s1"
+    sim.run_until(lambda: "s1" in sim.record(0).names, 21, "it to be listed again")
+    sim.conclude()
+
+
+def test_a_starved_standby_is_sent_no_writes_until_it_is_well():
+    sim = running(LONG, servers=6, for_s=2)
+    starve(sim, "s1", for_s=4)
+    assert fed(sim) == ["s2", "s3", "s4"] and "s1" not in sim.record(0).holders
+    sim.run_until(lambda: fed(sim) == ["s1", "s2", "s3"] and "s1" in sim.record(0).names, 8, "its return")
+    sim.conclude()
+
+
+def test_starved_standbys_are_called_on_again_when_the_sound_ones_are_lost():
+    sim = running(LONG, servers=6, for_s=2)
+    starve(sim, "s1", "s2", for_s=4)
+    assert fed(sim) == ["s3", "s4", "s5"]
+    for name in fed(sim):
+        sim.faults.pause(sim.machines[name])
+    starve(sim, "s1", "s2", for_s=4)
+    assert sorted(sim.record(0).names) == ["s0", "s1", "s2"]
+    sim.conclude()
+
+
+def test_nothing_moves_when_every_server_is_starved():
+    sim = running(LONG, servers=6, for_s=2)
+    starve(sim, *sim.machines, for_s=4)
+    record = sim.record(0)
+    starve(sim, *sim.machines, for_s=8)
+    assert sim.record(0) == record and len(record.standbys) == 2 and len(fed(sim)) == 3 and epochs(sim) == 1
+    sim.conclude()
+
+
+def test_a_starved_helper_is_relieved_of_its_guests_and_gets_none_back_as_soon_as_it_is_idle(monkeypatch):
+    monkeypatch.setattr(cached, "Hardware", lambda: SOUND)
+    group = {"join_s": [0, 2], "reply_tokens": [300, 500]}
+    sim = cached.running(24, servers=4, lend=True, for_s=7, max_batch=4, fixed_ms=30, group=group)
+    helper = sim.machines["s3"]
+    assert helper.node.lender.hosted
+    helper.process._call_s = 2e-4
+    sim.run_for(4)
+    helper.process._call_s, checked = SOUND.call_s, helper.node.lender.sequences
+    sim.run_for(4)
+    assert helper.node.lender.sequences == checked
+    sim.conclude()
+
+
+def test_a_cell_leaves_a_primary_that_runs_in_bursts_before_any_deadline_is_in_danger():
+    sim = running(LONG, for_s=4)
+    starve(sim, "s0", for_s=5)
+    assert sim.primary().node.cells[0].service.primary.request.reason == "its process is short of CPU"
+    starve(sim, "s0", for_s=10)
+    assert epochs(sim) == 2
+    sim.settle()
+    sim.conclude()
+
+
+def test_a_cell_is_slow_to_return_to_a_home_that_it_overloaded():
+    sim = running({"count": 30, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
+    home = sim.primary()
+    home.process._call_s = 1.2e-4
+    sim.run_until(lambda: sim.primary() is not home, 5, "a handover")
+    sim.run_for(1)
+    home.process._call_s = SOUND.call_s
+    assert 15 < sim.settle() < 25
+    sim.conclude()
