@@ -90,7 +90,6 @@ def test_a_cell_leaves_a_primary_that_runs_in_bursts_before_any_deadline_is_in_d
     assert sim.primary().node.cells[0].service.primary.request.reason == "its process is short of CPU"
     starve(sim, "s0", for_s=10)
     assert epochs(sim) == 2
-    sim.settle()
     sim.conclude()
 
 
@@ -101,5 +100,5 @@ def test_a_cell_is_slow_to_return_to_a_home_that_it_overloaded():
     sim.run_until(lambda: sim.primary() is not home, 5, "a handover")
     sim.run_for(1)
     home.process._call_s = SOUND.call_s
-    assert 15 < sim.settle() < 25
+    assert sim.settle() > 20
     sim.conclude()

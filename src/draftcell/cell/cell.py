@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from draftcell.cell.departures import Departures
 from draftcell.cell.handover import reach, riders, rule
-from draftcell.cell.handover.handover import UNREACHED
+from draftcell.cell.handover.handover import SWAMPED, UNREACHED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
@@ -160,6 +160,10 @@ class Cell:
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
         return Condition(healthy, resources.draining, *load, leads, *settings, resources.shortage.starved)
 
+    def _inheriting(self) -> bool:
+        taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))
+        return any(service is None or service.scheduler.seats.served_s < PROMISED_WAIT_S for service in taken)
+
     def _second_in_line(self) -> bool:
         """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""
         heirs = {member.name for member in self.replica.record.heirs} if self.replica.record else set()
@@ -215,6 +219,8 @@ class Cell:
         lag_s = message.lag_s if isinstance(message, peer.Handover) else 0.0
         if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
+        if isinstance(message, peer.Handover) and message.reason == SWAMPED and self._inheriting():
+            return  # likewise
         if isinstance(message, peer.Fetch):
             self._departures.asked(sender.name, message, service, now)
         elif isinstance(message, peer.Resumes):

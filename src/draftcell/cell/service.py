@@ -264,13 +264,13 @@ class Service:
         )
 
     def _swamped(self, now: float) -> bool:
-        """Any heir is at first. A hub's workers cannot see each other's moves, so its cells take turns to go."""
-        swamped_s = self._resources.shortage.swamped_s
-        if not swamped_s or (self.primary.epoch > 1 and now < self._began_at + PROMISED_RESUME_S):
+        """Any heir is at first, and a hub's heirs would be more so. Of several cells, the last to come goes first."""
+        resources, me = self._resources, self._context.me.name
+        if not resources.shortage.swamped_s or (self.primary.epoch > 1 and now < self._began_at + PROMISED_RESUME_S):
             return False
-        home, cell = self._context.candidates[0], self._context.cell
-        ahead = sum(each.home == home and each.id > cell for each in self._resources.fleet.cells)
-        return swamped_s > PROMISED_WAIT_S * ahead
+        hub = self._context.candidates[0] == me and sum(each.home == me for each in resources.fleet.cells) > 1
+        ahead = resources.loop.schedulers[::-1].index(self.scheduler)
+        return not hub and resources.shortage.swamped_s > PROMISED_RESUME_S * ahead
 
     def _foretell(self, request: Request) -> None:
         """Helpers that check its riders prefill the new notice at once, and the other standbys when they are idle."""

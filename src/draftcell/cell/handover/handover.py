@@ -103,7 +103,6 @@ class Handover:
     def _planned(self, fit: list[Successor], own: Condition, plight: Plight, now: float) -> bool:
         """True while a successor is awaited."""
         staying = [each for each in fit if not each.condition.draining]
-        homes = [each for each in staying if self._settled(each, now) and not each.condition.starved]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
             staying.sort(key=lambda s: (s.passed_over_at, s.condition.lacks(plight.sessions) > 0, not s.linked))
@@ -112,10 +111,11 @@ class Handover:
             return False
         elif now > self._relayed_since + RELAYED_S:
             reason, wanted = UNREACHED, sorted(staying, key=lambda s: (s.passed_over_at, -plight.relays.count(s.name)))
-        elif plight.swamped and not homes:
-            reason, wanted = SWAMPED, [each for each in staying if rule.relieves(plight, each.condition)]
+        elif plight.swamped:
+            staying.sort(key=lambda s: (s.passed_over_at, now - s.answered_at > ANSWER_S))  # it keeps to its choice
+            reason, wanted = SWAMPED, [s for s in staying if rule.relieves(plight, s.condition, self._settled(s, now))]
         else:
-            reason, wanted = HOMEWARD, homes
+            reason, wanted = HOMEWARD, [s for s in staying if self._settled(s, now) and not s.condition.starved]
         if not wanted:
             return False
         successor = wanted[0]

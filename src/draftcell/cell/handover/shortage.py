@@ -6,12 +6,12 @@
 """
 
 from draftcell.cell.handover.lag import Stalls
-from draftcell.control.estimates.cpu import FULL_REST_TO_S, RESTS_FROM_S
+from draftcell.control.estimates.cpu import FULL_AT_S, FULL_REST_TO_S, RESTS_FROM_S
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.probation import Probation
 from draftcell.replication.timing import ANSWER_S, LATE_S
 
-OVERLOADED_S = 20.0, 320.0  # the first term and the longest. Long stalls show in an idle process too, and need less.
+OVERLOADED_S = 25.0, 400.0  # the first term and the longest. Long stalls show in an idle process too, and need less.
 
 
 class Shortage:
@@ -29,10 +29,11 @@ class Shortage:
         stalls = self._stalls
         strain = min(stalls.late_s / RESTS_FROM_S - 1, 1) if seats or guests else -1
         self._strain_s = min(max(self._strain_s + min(elapsed_s, LATE_S) * strain, 0.0), PROMISED_WAIT_S)
-        if stalls.stalling or (strain > 0 and self._strain_s > ANSWER_S) or (self.starved and stalls.lost_s > ANSWER_S):
+        strained = strain > 0 and self._strain_s > ANSWER_S
+        if stalls.stalling or strained or (self.starved and stalls.lost_s > ANSWER_S):
             self._faltering.faltered(now)
-        if strain > 0 and self._strain_s > ANSWER_S and seats and stalls.longest_s < ANSWER_S:
-            self._overloaded.faltered(now)
+            if seats and stalls.late_s > FULL_AT_S and stalls.longest_s < ANSWER_S:
+                self._overloaded.faltered(now)
         self.starved = now < max(self._faltering.until, self._overloaded.until)
         swamped = (self.starved and stalls.lost_s > LATE_S) or stalls.late_s > FULL_REST_TO_S
         self.swamped_s = (self.swamped_s + elapsed_s) * swamped
