@@ -22,7 +22,8 @@ def test_an_heir_with_far_too_little_cpu_admits_fewer_than_leave():
     sim = running(riders, max_batch=32, fixed_ms=100, hardware=Hardware(call_s=1e-6), for_s=4)
     sim.faults.inject("kill")
     sim.run_for(2)
-    sim.primary().process._call_s = 120e-6
+    for machine in sim.machines.values():  # or the other standby would take the cell
+        machine.process._call_s = 120e-6
     sim.run_for(3)
     since_s = sim.now_s
     sim.run_for(10)
