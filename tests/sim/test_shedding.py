@@ -94,11 +94,14 @@ def test_a_cell_leaves_a_primary_that_runs_in_bursts_before_any_deadline_is_in_d
 
 
 def test_a_cell_is_slow_to_return_to_a_home_that_it_overloaded():
-    sim = running({"count": 30, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
+    sim = running({"count": 4, "reply_tokens": 3000}, fixed_ms=100, hardware=SOUND, for_s=3)
     home = sim.primary()
-    home.process._call_s = 1.2e-4
+    home.process._call_s = 3e-4
     sim.run_until(lambda: sim.primary() is not home, 5, "a handover")
     sim.run_for(1)
-    home.process._call_s = SOUND.call_s
-    assert sim.settle() > 20
+    for machine in sim.machines.values():
+        machine.process._call_s = 0.0
+    sim.run_for(50)
+    assert epochs(sim) == 2
+    sim.settle()
     sim.conclude()

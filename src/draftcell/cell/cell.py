@@ -158,7 +158,8 @@ class Cell:
         cells = len(others) + self._second_in_line()
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
-        return Condition(healthy, resources.draining, *load, leads, *settings, resources.shortage.starved)
+        cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
+        return Condition(healthy, resources.draining, *load, leads, *settings, *cpu)
 
     def _inheriting(self) -> bool:
         taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))

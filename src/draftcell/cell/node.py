@@ -340,7 +340,10 @@ class Node:
         cost.late_s = stalls.late_s
         seats, guests = self.resources.seats(), self.lender.hosted
         cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats + guests)
-        self.resources.shortage.tick(now, now - self._ticked_at, seats, guests)
+        starved = (shortage := self.resources.shortage).starved
+        shortage.tick(now, now - self._ticked_at, seats, guests)
+        if shortage.starved != starved:
+            logger.info("%s: %s", self.me.name, "no longer short of CPU" if starved else "short of CPU")
         self._ticked_at = now
 
     def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:

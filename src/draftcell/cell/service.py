@@ -37,7 +37,7 @@ from draftcell.pool.forecast import STEPS, slots
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
-from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S
+from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
@@ -259,9 +259,8 @@ class Service:
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
-        return Plight(
-            sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, swamped
-        )
+        cpu = swamped, cost.cpu.turns_s * (reason == SWAMPED)
+        return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, *cpu)
 
     def _swamped(self, now: float) -> bool:
         """Any heir is at first, and a hub's heirs would be more so. Of several cells, the last to come goes first."""

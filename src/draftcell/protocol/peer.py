@@ -203,6 +203,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     retention_s: Count = 0  # likewise
     edition: Count = 0  # that file's number
     starved: bool = False  # of CPU, so any other server had better do the work
+    turns_s: Count = 0  # that its process has the CPU for
 
     @property
     def retention(self) -> Retention:

@@ -19,6 +19,7 @@ from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
+QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
 
 
 class Load(NamedTuple):
@@ -57,6 +58,7 @@ class Plight(NamedTuple):
     pooled: bool = False  # other verifiers may take its turns
     hosts: Sequence[Load] = ()  # the helpers that do
     swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
+    turns_s: float = 0.0  # that its process gives, if its own work is what holds it up
 
 
 def failing(own: Plight) -> bool:
@@ -80,13 +82,13 @@ def better(own_lag_s: float, their_lag_s: float) -> bool:
 
 
 def lagging(own: Plight, successor: Condition) -> bool:
-    return failing(own) and better(own.lag_s, successor.lag_s)
+    return failing(own) and better(own.lag_s, successor.lag_s) and successor.turns_s >= QUICKER * own.turns_s
 
 
 def relieves(own: Plight, successor: Condition, home: bool) -> bool:
     """A swamped primary need not wait for a deadline to be in danger, since a planned move costs its riders little."""
     busy = successor.starved or (successor.cells > 1 and not home) or successor.lacks(own.sessions)
-    return not busy and own.lag_s > 2 * successor.lag_s
+    return not busy and own.lag_s > 2 * successor.lag_s and successor.turns_s >= QUICKER * own.turns_s
 
 
 def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:

@@ -11,7 +11,7 @@ from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.probation import Probation
 from draftcell.replication.timing import ANSWER_S, LATE_S
 
-OVERLOADED_S = 25.0, 400.0  # the first term and the longest. Long stalls show in an idle process too, and need less.
+OVERLOADED_S = 60.0, 600.0  # the first term and the longest. Long stalls show in an idle process too, and need less.
 
 
 class Shortage:
