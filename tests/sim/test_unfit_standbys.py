@@ -19,3 +19,16 @@ def test_the_reserve_is_listed_if_no_standby_has_a_working_verifier(fault, stand
     sim.run_until(lambda: sim.primary() is reserve, 5, "the handover")
     assert len(flowing(sim)) == 6
     sim.conclude()
+
+
+def test_a_spare_recovers_a_cell_whose_record_names_only_a_dead_server_and_a_full_disk():
+    sim = running(2, servers=4, for_s=3)
+    starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s1", "s2")]
+    sim.run_until(lambda: sim.record(0).holders == ["s0", "s3"], 5, "s3 to be the only standby")
+    sim.run_for(1)
+    sim.faults.inject("kill")
+    sim.faults.inject("full_disk", sim.machines["s3"])
+    for start in starts:
+        start()
+    sim.run_for(10)
+    assert len(flowing(sim, 0.9)) == 2

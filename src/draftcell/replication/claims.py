@@ -285,13 +285,15 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         loath = disk.condition.draining, not running, member.name in poll.tardy
         return *unfit, *loath, away, disk.condition.cells, order.index(member.name)
 
-    best = min(poll.answers, key=rank)
-    patience_s = FRESH_S * (2 if poll.answers[poll.me].condition.stalled else 1)
+    best, stalled = min(poll.answers, key=rank), poll.answers[poll.me].condition.stalled
+    patience_s = FRESH_S * (2 if stalled else 1)
     if best != poll.me and poll.request is None and poll.all_heard_s < patience_s:
         return f"{best.name} is better placed to recover the cell"
     if poll.me.name != poll.candidates[0] and poll.request is None and poll.all_heard_s < HEARTBEAT_S:
         return "servers take their own cells first"
-    others = [name for name in record.holders if name != poll.me.name] or [
+    # One with a stalled disk will stand aside, and only those that its record names can then take its place.
+    named = dict.fromkeys([*record.holders, *[best.name] * stalled])
+    others = [name for name in named if name != poll.me.name] or [
         member.name for member in poll.answers if member != poll.me
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)
