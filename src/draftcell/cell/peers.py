@@ -19,6 +19,7 @@ from draftcell.cell.peer_checks import sound
 from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
 from draftcell.protocol.greeting import Echo, Greeting, echoes, greetings
+from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import logger
@@ -250,7 +251,6 @@ class Inbound:
     def received(self, data: bytes) -> None:
         peers = self._peers
         now = peers.clock.time()
-        self.poke_at = now + POKE_AFTER_S
         self._received += 1
         try:
             message = sound(self._texts.decode(data)) if self._sender else greetings.decode(data)
@@ -261,6 +261,8 @@ class Inbound:
             self._greeted(message)
         if self._sender is None:
             return
+        if not isinstance(message, AboutLending):  # polls find a lost helper, and most links carry nothing else
+            self.poke_at = now + POKE_AFTER_S
         if now >= self._echo_at:
             # After a stall this answers an old message, which would pass for distance. So a fresh one is echoed too.
             self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)

@@ -9,7 +9,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece
 from draftcell.replication import catch_up
 from draftcell.replication.context import Context
-from draftcell.replication.timing import GIVE_UP_S, LATE_S
+from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions import lines
 
 Attempt = tuple[int, int]  # epoch and sync
@@ -29,6 +29,7 @@ class Standby:
         self._following: Attempt = (0, 0)
         self._seq: int | None = None  # the last write taken; None outside a stream
         self._needed = False  # the primary cannot go on without this copy
+        self._condition: tuple[float, peer.Condition] | None = None  # as of the write that was sent then
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
         self._copy.on_synced = self._send_replies
 
@@ -165,7 +166,10 @@ class Standby:
             self.in_step, self._needed = True, False
             self._copy.in_step(write.epoch, write.seq)
             table.cleared |= dict.fromkeys(write.cleared, write.clock)
-        standing = self._context.condition(), self._context.stored.doubted_version
+        # A busy cell's primary needs no fresher news of this server than an idle one's gets.
+        if self._condition is None or not 0 <= write.sent_at - self._condition[0] < HEARTBEAT_S:
+            self._condition = write.sent_at, self._context.condition()
+        standing = self._condition[1], self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
         self._reply(sender, merged, confirm)
         return True

@@ -2,6 +2,7 @@
 
 It polls each with its orders, and the answer lists all that the helper holds of the cell. So a lost message, a restart
 or a new primary needs no repair of its own. Helpers with nothing to do share a fixed number of polls.
+Neighbours fail together, so when one falls silent all are polled, and a second loss is noticed with the first.
 """
 
 from collections.abc import Mapping
@@ -133,6 +134,8 @@ class Helpers:
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
+        self.steady = False  # so they are polled half as often
+        self._all_polled_at = -inf
         self._context = context
         self._polls = epoch << 32
         self._followed: dict[str, Helper] = {}
@@ -168,14 +171,18 @@ class Helpers:
         return sum(now < helper.awaited_until for helper in self._followed.values()) <= MISSED * len(self._followed)
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, CachedText]) -> None:
+        calm_s = max(len(self._followed) / CALM_POLLS_S, REFRESH_EVERY_S) * (1 + self.steady)
+        stale_at = max(now - (QUICK_POLL_S if self.hurried else calm_s), self._all_polled_at - HEARTBEAT_S)
         for helper in self._followed.values():
             if not helper.poll:
-                if helper.orders or now >= helper.poll_at or (self.hurried and now > helper.polled_at + QUICK_POLL_S):
+                if helper.orders or now >= helper.poll_at or helper.polled_at <= stale_at:
                     self._poll(helper, texts, now)
             elif helper.up:
                 helper.silent_s += elapsed_s
-                if helper.silent_s > LATE_S + self._two_trips_s(helper):
+                if (late_s := helper.silent_s - self._two_trips_s(helper)) > LATE_S:
                     self.lost(helper.name)
+                elif late_s > HEARTBEAT_S and helper.sessions and now > self._all_polled_at + calm_s:
+                    self._all_polled_at = now
             elif now > helper.polled_at + ANSWER_S + self._two_trips_s(helper):
                 self._poll(helper, texts, now)
 
@@ -186,9 +193,9 @@ class Helpers:
         helper.take_stock(stock, seats)
         helper.round_trip_s = self._context.round_trip_s(name)
         rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
-        calm_s = len(self._followed) / CALM_POLLS_S if rank == Rank.NONE and helper.up else 0.0
-        every_s = QUICK_POLL_S if rank <= Rank.NEW else max(calm_s, REFRESH_EVERY_S)
-        helper.poll_at = min(helper.poll_at, helper.polled_at + every_s)
+        if rank < Rank.NONE or not helper.up:
+            every_s = QUICK_POLL_S if rank <= Rank.NEW else REFRESH_EVERY_S
+            helper.poll_at = min(helper.poll_at, helper.polled_at + every_s)
         return helper
 
     def lost(self, name: str) -> None:
