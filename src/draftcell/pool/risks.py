@@ -137,12 +137,6 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
         _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row])
         heirs = pool.staying & (pool.rows != row)
         risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
-    worst = sorted(risks, key=lambda row: -risks[row].prefill_s)[:2]
-    if len(worst) == 2 and np.count_nonzero(pool.staying) > 4:
-        one, other = map(risks.__getitem__, worst)
-        aim_s, inherited = min(one.most_s, other.most_s), one.inherited + other.inherited
-        both = Risk(pool, one.texts | other.texts, one.heirs & other.heirs, aim_s / MARGIN, aim_s, inherited)
-        risks |= {row: both for row in worst if MARGIN * both.prefill_s > risks[row].prefill_s}
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
         risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN * most_s)
