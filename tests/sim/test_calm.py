@@ -5,6 +5,7 @@ from collections import Counter
 from simulated import fleet, longest_gap_s, running
 
 from draftcell.cell.node import Node
+from draftcell.engine.lending import guard
 
 CACHED = {"max_batch": 4, "fixed_ms": 20, "prefill_token_ms": 0.05}
 
@@ -42,3 +43,13 @@ def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in():
     writes = writes_in_two_seconds(sim)
     assert writes["s3"] > 0.9 * writes["s2"] > 50
     assert longest_gap_s(sim, since_s) < 0.7
+
+
+def test_a_steady_cell_reviews_its_pool_once_a_second_and_a_growing_one_four_times(monkeypatch):
+    reviews, plan = [], guard.make_plan
+    monkeypatch.setattr(guard, "make_plan", lambda it: reviews.extend([sim.now_s] * (len(it.host) > 1)) or plan(it))
+    readers = {"cell": 0, "count": 8, "reply_tokens": 2000}
+    others = [readers | {"cell": cell, "count": 1} for cell in (1, 2)]  # so that no standby is idle, and copies
+    sim = fleet(CACHED, readers, *others, readers | {"count": 40, "join_s": [5, 7]}, servers=4, lend=True)
+    sim.run_for(7)
+    assert sum(3 < at < 5 for at in reviews) <= 3 and sum(at > 5 for at in reviews) >= 6

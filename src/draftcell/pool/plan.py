@@ -8,11 +8,12 @@ import numpy as np
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.pool import risks
 from draftcell.pool.copies import LEAVE_WITHIN_S, Copies
-from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, most_sessions
+from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, MOVE_S, failover_s, most_sessions
 from draftcell.pool.hosts import Move, level, rehost
 from draftcell.pool.risks import Risk
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
+from draftcell.protocol.limits import STATUS_EVERY_S
 
 COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow unevenly and a copy cannot be divided
 SPARE_ORDER_S = 0.00025  # the least prefill for which a copy that no promise needs is worth the two servers' CPU
@@ -32,6 +33,13 @@ class Plan:
     move: Risk  # with no heirs unless one is wanted
     lost: dict[int, Risk]  # of helpers, by row
     outrun: set[int]  # those whose loss would stop fitting before more copies were made, so they give only due turns
+    spare_tokens: float = 0.0  # of new text, that would fit in the margin of any loss. None do while text is moving.
+
+    def holds(self, texts: int) -> bool:
+        """Too little has changed for another review to be needed within a second."""
+        pool = self.failover.pool
+        grown = sum(self.failover.newcomers) + texts * max(pool.cell.tokens_s, 1) * STATUS_EVERY_S
+        return grown <= self.spare_tokens and abs(texts - len(pool.host)) <= texts / 10
 
 
 def make_plan(before: Snapshot) -> Plan:
@@ -68,7 +76,11 @@ def make_plan(before: Snapshot) -> Plan:
     fast = {row for row in fast if lost[row].pressing and pool.may_host[row] and not pool.leaving.any()}
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
     moves += [each for each in level(pool, free) if each.column not in placed]
-    return Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast)
+    plan = Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast)
+    pressing = any(risk.pressing for risk in (failover, *lost.values()))
+    if not (moves or copies.orders or pressing or pool.leaving.any() or pool.urgent.any()):
+        plan.spare_tokens = (1 - MARGIN) * LEAST_HOSTING_S * float(failover.rates.sum())
+    return plan
 
 
 def _moved(pool: Snapshot, moves: list[Move]) -> Snapshot:

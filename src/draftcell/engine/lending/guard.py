@@ -45,6 +45,7 @@ class Guard:
         self._started = 0  # that count, when the other cells' failovers were last read
         self._refused = inf  # the least cold text that this plan has had no time for
         self._reviewed_at = self._resuming_until = self._restarting_until = -inf
+        self._held_at = -inf  # when the plan last kept a session waiting, or out
         self._open_at = inf  # when the forecast last had time for one more session
         self._thinning = Thinning()
         self._admitted_at, self._had = inf, 0  # the latest admission, and the most sessions that it has lately had
@@ -71,8 +72,9 @@ class Guard:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
-        settled = self._latest is not None and not (placement.texts or helpers.changed or self._latest[0].seats.size)
-        due = now >= self._reviewed_at + (STATUS_EVERY_S if settled else REFRESH_EVERY_S)
+        wanted = helpers.changed or helpers.hurried or now < max(self._wanted_at, self._held_at) + PROMISED_WAIT_S
+        helpers.steady = self._latest is not None and not wanted and self._latest[1].holds(len(placement.texts))
+        due = now >= self._reviewed_at + (STATUS_EVERY_S if helpers.steady else REFRESH_EVERY_S)
         if due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
@@ -100,6 +102,7 @@ class Guard:
         else:
             fits = prefill.budget.admits(text, new, most, now) or (not new and placement.find_refuge(text, staying))
         prefill.close(text, now)
+        self._held_at = self._held_at if fits else now
         if not (fits or new):
             self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
         return None if fits else limit
@@ -117,7 +120,7 @@ class Guard:
         (survey, plan), text, at_home = self._latest, placement.texts[seat], bool(placement.ready[seat])
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
-        cold = survey.cold(seat, text, plan.failover.heirs)
+        cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
         replaces = self._replaces(cold, now)
         if not replaces and ((at_home and not (self._starved or self._has_turn(plan))) or cold >= self._refused):
             return False
@@ -136,7 +139,7 @@ class Guard:
             plan.move, self.move_s = move, move.prefill_s
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
         budget.started = self._started = budget.started + at_home
-        plan.lost |= lost
+        plan.lost, self._held_at = plan.lost | lost, held_at
         self._thinning.admitted()
         self._admitted_at, self._had, self._starved = now, min(self._had, len(placement.texts)), False
         return True

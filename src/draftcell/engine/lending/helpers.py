@@ -134,7 +134,7 @@ class Helpers:
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
-        self.steady = False  # so they are polled half as often
+        self.steady = False  # the cell's plan, so they share half as many polls
         self._all_polled_at = -inf
         self._context = context
         self._polls = epoch << 32
@@ -171,7 +171,7 @@ class Helpers:
         return sum(now < helper.awaited_until for helper in self._followed.values()) <= MISSED * len(self._followed)
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, CachedText]) -> None:
-        calm_s = max(len(self._followed) / CALM_POLLS_S, REFRESH_EVERY_S) * (1 + self.steady)
+        calm_s = max(len(self._followed) * (1 + self.steady) / CALM_POLLS_S, REFRESH_EVERY_S)
         stale_at = max(now - (QUICK_POLL_S if self.hurried else calm_s), self._all_polled_at - HEARTBEAT_S)
         for helper in self._followed.values():
             if not helper.poll:

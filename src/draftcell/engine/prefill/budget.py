@@ -16,7 +16,7 @@ from draftcell.engine.prefill.cache import WARM_PART, Cache
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
 from draftcell.protocol.lending import Rank
-from draftcell.replication.timing import GIVE_UP_S
+from draftcell.replication.timing import AUDIT_S, GIVE_UP_S
 
 NEW_PART = 0.9  # of the cache; the rest is for sessions that resume, and for replies that grow unevenly
 FULL_PART = 0.97
@@ -76,8 +76,9 @@ class CacheBudget:
         return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 
     def claim(self, cell: int, tokens: int, now: float, most_sessions: int | None = None) -> None:
-        self._claims[cell] = tokens, now + GIVE_UP_S
-        self._most_sessions[cell] = most_sessions, now + GIVE_UP_S
+        """It outlasts the longest time between a primary's polls."""
+        self._claims[cell] = tokens, now + AUDIT_S
+        self._most_sessions[cell] = most_sessions, now + AUDIT_S
 
     def most_sessions(self, now: float) -> float:
         """With more, this verifier would prefill too slowly for a neighbour's failover."""
