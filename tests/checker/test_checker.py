@@ -400,3 +400,9 @@ TWO_MODELS = {
 def test_a_session_is_judged_by_the_model_of_its_first_token(case, tmp_path):
     history, promises = TWO_MODELS[case]
     assert broken(history) == broken(on_disk(history, tmp_path)) == promises
+
+
+@pytest.mark.parametrize(("lend", "promises"), [(False, {"bench"}), (True, set())])
+def test_a_cell_has_one_verifiers_time_unless_servers_lend(lend, promises):
+    others = [Batch(second, server, second + 0.9, 2, 2) for second in range(10) for server in (1, 2)]
+    assert broken([*honest(), *others], lend=lend) == promises

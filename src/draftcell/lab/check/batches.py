@@ -11,6 +11,7 @@ from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.sessions.texts import DIGEST_CHARS
 
 ROUNDING_S = 1e-5
+CLOCK_RATE, OVERLAP_S = 1.02, 0.2  # a successor's first batch may come before any other sign of it
 JITTER_DEVIATIONS = 6  # by which the mean of the draws may fall short
 
 
@@ -26,6 +27,7 @@ class Batches:
         self._unspent = 0
         self._owed: deque[tuple[float, int]] = deque()  # tokens seen first, which a skewed clock may yet explain
         self._draws: list[float] = []  # with jitter, the part of it that each batch took
+        self._checking_s = self._checked_until_s = 0.0
         self.most_tokens = 0
 
     def add(self, batch: Batch) -> None:
@@ -51,6 +53,14 @@ class Batches:
                 self._verdicts.broken("bench", batch.t, f"{name} {problem}")
         heapq.heappush(self._running, (batch.end, tokens))
         self.most_tokens += tokens
+
+    def at_home(self, batch: Batch, homes: int) -> None:
+        """With no lending, and before any cell has moved, only the cells' homes can have spent time on checks."""
+        if batch.t >= 0 and (batch.jobs is None or any(job.position is not None for job in batch.jobs)):
+            self._checking_s += batch.end - batch.t - ROUNDING_S
+            self._checked_until_s = max(self._checked_until_s, batch.end)
+            if self._checking_s > homes * (self._checked_until_s * CLOCK_RATE + OVERLAP_S):
+                self._verdicts.broken("bench", batch.t, "more verifiers were at work than the cells have homes")
 
     def finish(self, t: float) -> None:
         self.settle(inf)

@@ -48,6 +48,7 @@ class Checker:
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
+        self._homes = len(set(scenario.homes.values()))
         self._has_cache = scenario.verifier.prefill_token_ms > 0
         self._caches = Caches(self.verdicts, scenario.verifiers, self.replies)
         self._notices = Notices(self.verdicts, scenario, waits_from_s)
@@ -90,6 +91,8 @@ class Checker:
             case events.Batch():
                 self._batches.add(event)
                 self.tally.batch(event)
+                if not (self._primaries.lend or self.waits.outages or self.waits.handovers):
+                    self._batches.at_home(event, self._homes)
                 if self._has_cache:
                     self._primaries.add(event)
                     if not self._audited:
