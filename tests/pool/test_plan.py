@@ -110,6 +110,11 @@ def test_no_copy_goes_to_a_verifier_that_must_not_have_the_text():
     assert make_plan(snapshot(3, [3000], barred=[(1, 0)])).orders == {(2, 0): Rank.NEEDED}
 
 
+def test_a_text_of_another_engine_is_copied_against_its_hosts_loss_even_without_lending():
+    pool = snapshot(3, [3000], 1, {(1, 0): 0}, barred=[(0, 0)], lend=False)
+    assert make_plan(pool).orders == {(2, 0): Rank.NEEDED}
+
+
 def test_an_idle_standby_copies_what_nothing_needs():
     assert make_plan(snapshot(3, [200], idle=[False, False, True])).orders == {(2, 0): Rank.SPARE}
 

@@ -135,7 +135,8 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
     little = pool.speeds[HOME].chunk_s * min(sorted(pool.rates * pool.staying)[-2:])  # as on most of a wide pool
     for row in np.flatnonzero(held * pool.caches > little).tolist():
         _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row])
-        heirs = pool.staying & (pool.rows != row)
+        able = ~pool.barred[:, (holder == row) & pool.barred[HOME]].all(axis=1)  # for another engine, even unlent
+        heirs = (pool.staying | able & ~pool.leaving) & (pool.rows != row)
         risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
