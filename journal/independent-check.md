@@ -565,6 +565,7 @@ Those two faults led to the second history. The model had excused it, since any 
 Two mutants had been caught only through such a revival, and were given other histories. The model has no settings or tickets, so the other fixes are not in it.
 
 `faults wavering-few --only rolling_restart` (e980aa1a, seed 731241, a load of 64) had no wrong token through 16 drains. It had **24 late resumes**. The first listed took 9.9 s across the closing power cut, and they were not traced.
+A run of that seed at 1b99bdc0, under the same load, had four late resumes, and the one that was listed was 0.33 s late after the closing power cut. The servers took 3.0 s to start. That rider had just moved, and was told to wait until a wiped server was up, 1.7 s later.
 
 ### Choices
 

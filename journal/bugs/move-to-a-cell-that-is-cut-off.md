@@ -6,7 +6,7 @@ Found by: the review of 0.3.0
 
 ## How it shows
 
-The network between two stations is cut, and a rider moves from one to the other in mid-reply. The resume is refused until the cut is mended.
+The network between two stations is cut, and a rider moves from one to the other in mid-reply. The resume is held until the cut is mended.
 
 ## Why it is left
 

@@ -108,3 +108,36 @@ The independent check's `full-pool` was run with seed 42 and only rolling restar
 
 The second has the same shape as the wait of 1.1 s and 1.2 s above. `tests/sim/test_handed_riders.py` has both that were mended.
 In the simulator at b47b73c2, 50 fresh fleets with batches of 100 to 300 ms had no wait over 1.84 s. Four of them had not moved after 25 s.
+
+At 1b99bdc0, where a repeated resume keeps its turn, seed 125 with a return home and a rolling restart had no wait of over 2 s in 181,104 tokens. That is one run, and its closing power cut was late as before.
+
+## Three more terms
+
+| What was wrong | How it showed | The fix |
+| --- | --- | --- |
+| The last primary kept the texts that it handed on only as copies. On a hub its worker then had no claim to its part of the cache, and dropped them within 50 ms. | Waits of 3.98 and 2.04 s, in seeds 60003814 and 60003138 of `chaos` | They count as checked there until the next primary speaks. |
+| A drain counted a cold text's prefill by the token. But the queue takes a whole batch, which other texts fill to 0.7 s. | A wait of 2.30 s for 52 tokens, in `drawn-cold.toml` | It counts as a full batch at least. |
+| The waits that were handed on left out the move itself. | The next primary took them for 0.5 s shorter, with stations 60 ms apart. No late wait was traced to it. | It adds the time since it began. |
+
+These are the first 60 random fleets from seed 7000 with batches of 100 ms or more, each given a drain of 3 s and 28 s in all. `drawn-cold.toml` is one of them.
+
+| | 1471d05a | With the first and third fixes | With all |
+| --- | --- | --- | --- |
+| The three longest waits, s | 2.30, 2.0003, 1.99 | 2.30, 2.0003, 1.85 | 2.0003, 1.85, 1.84 |
+| Tokens/s, in all | 9,355 | 9,354 | 9,369 |
+| Handovers | 107 | 108 | 105 |
+
+In the wait of 2.0003 s, of seed 7052, a helper checked one turn twice. Why its first verdict went unused was not traced.
+
+## Jitter between servers
+
+The gap counts five round trips, each at the least of late. The full cell with slow saves in `tests/sim/test_handover.py` has trips of 60 to 220 ms, so its gap is about 0.1 s too short. It moves as soon as it seems to fit.
+
+| Round trips counted at | Longest waits of seeds 1 to 6, s | The drains took, s |
+| --- | --- | --- |
+| The least, as now | 1.97, 1.24, 1.68, 1.74, **2.01**, 1.95 | 4.9 to 11.4 |
+| The least, with saves as measured | The same, but 1.63 for seed 5 | 6.3 to 11.4 |
+| The median | 1.60, 1.90, 1.61, 1.61, 1.65, 1.56 | 12.0 to 15.8 |
+
+The median is safe, but shuts the cell for about twice as long, and breaks that test's 12 s. Neither trial was kept. The cure is a quicker move: the successor's verifier is idle for 0.6 s while it is confirmed.
+In 60 cells of 44 riders with as much jitter or more, no wait passed 1.84 s. `test_a_moves_budget_counts_the_jitter_between_servers` is expected to fail.

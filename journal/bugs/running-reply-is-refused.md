@@ -46,6 +46,7 @@ That ack is called `Wait`, and has the reason in a further field. Only an ask is
 - A phone whose ask is refused just after another link has admitted it resumes at once.
 
 `draftcell check`, and so the simulator, now fails a run in which an admitted session is refused. Histories record each `wait`, and the 2 s and 5 s count through it.
+The two checkers were then compared rule by rule. Ours lacked one more: with no cache and no lending, a cell could have used several verifiers' time unnoticed.
 
 ## What was guessed wrong
 

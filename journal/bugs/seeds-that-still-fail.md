@@ -52,6 +52,15 @@ Only 62001490 failed. The judge had expected a cell in doubt to merge a former s
 
 Seeds were not made cheaper. In a profile of four, no function had over 2.5% of the time by itself, and the servers' own ticks had 44%. An optimised build of Python 3.11 saved 8% on two seeds, with the same checks.
 
+Four later seeds were late, and were replayed on their own commits:
+
+| Seed | Cause | With the fix |
+| --- | --- | --- |
+| 60003814 at ce578370 | [A worker dropped the texts that it had handed on](planned-moves-over-budget.md#three-more-terms). | It passes. |
+| 60003138 at 738804b7 | The same | The run changes, and has a wait of 2.95 s after a worker's hang. A phone was shown a saved token while its text was cold. That is open. |
+| 60003914 at ce578370 | Without lending, a reply of the old model had no copy against the loss of its only verifier. | It passes. |
+| 60004146 at ce578370 | An heir with one slot gave a fifth of its time to another worker's copies, 8 tokens a batch, while phones waited for prefill. | Open |
+
 ## Earlier sweeps
 
 At 5d965e2, 8 of 1,019 fresh seeds failed. While those were being fixed, 6 of 1,080 seeds from 3000000 failed, on twelve commits from e9e9f17 to d1e6fcb. So did 1 of 150 `first` fleets from 3200000, and seed 3100088.

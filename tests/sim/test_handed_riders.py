@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from sim.test_notices import App
-from simulated import LONG, Probe, fleet, flowing, running, stored, target
+from simulated import LONG, Probe, events, fleet, flowing, running, stored, target
 
 from draftcell.cell.handover.riders import Riders, resumes
 from draftcell.engine.seating.session_manager import SessionManager
@@ -195,3 +195,26 @@ def test_a_rider_whose_move_only_the_successor_has_heard_of_is_not_resumed():
     left = stored(sim, LONG)
     sim.run_for(2)
     assert stored(sim, LONG) == left
+
+
+def test_the_next_primary_counts_the_move_itself_in_each_wait():
+    sim = running({"count": 30, "reply_tokens": 3000}, max_batch=4, station_round_trip_ms=100)
+    drain(sim)
+    scheduler = sim.primary().node.cells[0].service.scheduler
+    sim.run_until(lambda: scheduler.running == 30, 1, "the riders to be started", step_s=0.002)
+    shown_at = {row["phone"]: row["t"] - sim.start_s for row in events(sim, "ack")}
+    now = sim.primary().node.cells[0].context.clock.time()
+    assert scheduler.controller.waits_s(now).max() > sim.now_s - min(shown_at.values()) - 0.25
+
+
+def test_the_last_primary_keeps_room_for_the_texts_that_it_hands_on():
+    sim = fleet(SLOW | {"fixed_ms": 40}, {"count": 2, "reply_tokens": 1000}, lend=True)
+    sim.run_for(6)
+    repair = sim.faults.inject("pause")
+    sim.run_for(3)
+    last = sim.primary().node
+    repair()
+    sim.run_until(lambda: last.cells[0].service is None, 20, "the return home", step_s=0.0002)
+    assert last.resources.prefill.budget.least_limit > 2000  # below which a hub may not cut a worker's part
+    sim.run_for(0.5)
+    sim.conclude()

@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from simulated import fleet
+from simulated import fleet, running
 
 from draftcell.lab.scenario.spec import load_scenario
+from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.world import ViolationError
 from draftcell.settings import ControlSettings
@@ -84,3 +85,14 @@ def test_a_primary_with_long_prompts_hands_over_within_25_s(tmp_path):
     simulate(late_fleet("long-prompts"), ControlSettings(), tmp_path)  # it ends 25 s after the drain begins
     rows = map(json.loads, (tmp_path / "history.jsonl").read_text().splitlines())
     assert any(row["event"] == "shares" and row["cell"] == 0 and row["epoch"] > 1 and row["t"] < 45 for row in rows)
+
+
+def test_a_drain_draws_no_session_whose_prefill_would_cost_it_a_long_batch():
+    assert simulate(late_fleet("drawn-cold"), ControlSettings()).held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="planned-moves-over-budget.md")
+def test_a_moves_budget_counts_the_jitter_between_servers():
+    sim = running(station_round_trip_ms=60, hardware=Hardware(jitter_s=0.08))  # 140 ms on average
+    successors = sim.primary().node.cells[0].service.handover.successors.listed
+    assert min(each.round_trip_s for each in successors) > 0.12

@@ -352,7 +352,7 @@ class Cell:
         if planned and request:
             scheduler, now = self.service.scheduler, self.context.clock.time()
             scheduler.placement.handed(request.hosts, self._handing_over, self.context.me.name, now)
-            self._riders = riders.Riders(self.connections, scheduler, self.service.session_manager)
+            self._riders = riders.Riders(self.connections, scheduler, self.service.session_manager, now)
         for phone in self.connections:
             self._locate(phone)
         return self.service.session_manager

@@ -172,8 +172,10 @@ class Service:
     def close(self) -> None:
         self._resources.loop.schedulers.remove(self.scheduler)
         now = self._context.clock.time()
-        for text in self.scheduler.placement.texts.values() if self._resources.prefill.needed else ():
-            self._resources.lender.texts.keep(self._context.cell, text, now)
+        placement, handed = self.scheduler.placement, self.pooled and bool(self.handover.asked)
+        hosted = placement.ready & ~placement.unadmitted & handed
+        for seat, text in placement.texts.items() if self._resources.prefill.needed else ():
+            self._resources.lender.texts.keep(self._context.cell, text, now, bool(hosted[seat]))
         needed = self._resources.prefill.engine in self.scheduler.placement.needed_engines()
         self._resources.lender.texts.count_on(self._context.cell, needed and not self.engines.usual, now)
         self.session_manager.close(now)

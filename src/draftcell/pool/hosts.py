@@ -94,7 +94,8 @@ def rehost(pool: Snapshot) -> list[Move]:
         done_s = base_s + (queued + WORK_WEIGHT * lacks) / pool.rates + NEVER / 2 * full
         speed = pool.speeds[row := int((done_s + favour[:, column]).argmin())]
         if not loose[column]:  # it can stay. With no queue to wait in, just after a turn is the best moment to go.
-            most_s = slack_s(speed, HELPER_LOST, prefill_s=(queued[row] + lacks[row]) / pool.rates[row])
+            least_s = 0.0 if cached[row, column] else speed.batch_s + speed.chunk_s  # a queue takes a whole batch
+            most_s = slack_s(speed, HELPER_LOST, prefill_s=max((queued[row] + lacks[row]) / pool.rates[row], least_s))
             if row == host[column] or pool.waited_s[column] > max(most_s, LATE_S if cached[row, column] else -NEVER):
                 continue
         moves.append(Move(column, row, bool(cached[row, column])))

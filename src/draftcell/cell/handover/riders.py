@@ -33,10 +33,11 @@ def resumes(scheduler: CellScheduler, now: float) -> dict[str, Resume]:
 class Riders:
     """A new primary's side. Owns the resumes that the last one has made, until their phones speak for themselves."""
 
-    def __init__(self, links: Links, scheduler: CellScheduler, sessions: SessionManager) -> None:
+    def __init__(self, links: Links, scheduler: CellScheduler, sessions: SessionManager, now: float) -> None:
         self.resumes: dict[str, Resume] = {}
         self.spoken: set[str] = set()
         self._answered: set[PhoneConnection] = set()
+        self._made_at = now  # near enough: the last primary makes them as it hears of this one
         self._links = links
         self._scheduler = scheduler
         self._sessions = sessions
@@ -48,6 +49,7 @@ class Riders:
             session = self._scheduler.primary.table.get(resume.session)
             if phone not in self.spoken and session and session.begins_with(resume.position, resume.text_hash):
                 self._answered.add(link)
+                resume.waited_ms += int(1000 * (now - self._made_at))
                 self._sessions.heard(link, Handed(**asdict(resume)), 0, now)
 
     def repeats(self, link: PhoneConnection, message: FromPhone, now: float) -> bool:

@@ -100,13 +100,14 @@ class GuestTexts:
             for session, text in guest.texts.items()
         }
 
-    def keep(self, cell: int, text: CachedText, now: float) -> None:
-        """This server has stopped leading the cell. What it has cached is of use to the next primary."""
+    def keep(self, cell: int, text: CachedText, now: float, hosted: bool) -> None:
+        """This server has stopped leading the cell. The next primary counts on it for the texts that are `hosted`."""
         self.cells[cell].cold = False
         excerpt = Excerpt(text.entry.key, text.request, 0, text.tokens.tobytes(), hash_of(text.tokens))
         if (kept := self.extend(cell, excerpt, now)) is not None:
             self._queue.remove(kept)
-            kept.rank = Rank.NEEDED
+            kept.rank, kept.live_until = Rank.NEEDED, now + LIVE_S if hosted else kept.live_until
+            self.cells[cell].sessions += hosted
 
     def recall(self, cell: int, sessions: Iterable[Session], now: float) -> None:
         """A power cut has ended this server's term. Its verifier is idle until the cell is recovered, so it starts."""
