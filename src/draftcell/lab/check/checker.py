@@ -48,7 +48,7 @@ class Checker:
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
-        self._homes = len(set(scenario.homes.values()))
+        self._homes = len({scenario.homes[cell] for cell in scenario.cells})
         self._has_cache = scenario.verifier.prefill_token_ms > 0
         self._caches = Caches(self.verdicts, scenario.verifiers, self.replies)
         self._notices = Notices(self.verdicts, scenario, waits_from_s)
