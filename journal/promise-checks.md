@@ -330,7 +330,7 @@ Their rounds were 55 `backhaul`, 33 `naming`, 31 `oldsite`, 15 `unheard`, 7 `bur
 Four runs reported faults that were the tester's. One gave a site disk workers, and two had too few servers for their storm. In one a handover marked a read-back's rows as not whole, and the checker called 802 replies missing. All of their prompts were on five disks.
 The storms were not tried against planted bugs, but the same checker reported the three losses above.
 
-A simulated `lost` from while the disk on site was being built was replayed. The last copy had rightly gone with its removed cell, and the storm then put a short backup over the last note of that. The storm spares a last copy but not a last note, so it may raise that alarm again.
+A simulated `lost` from while the disk on site was being built was replayed. The last copy had rightly gone with its removed cell, and the storm then put a short backup over the last note of that. The judge now excuses the sessions that had gone with that copy.
 
 Not tried: wrong dates, unsynced writes, engines whose replies begin alike, a plug-in that changes while its server runs, a station with no verifier, and a request's notice across a failover.
 

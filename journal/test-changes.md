@@ -195,3 +195,20 @@ Every change to an existing test, judge or stand-in was read, and so were most c
 | 902bf1b3, 6d69ca3f, de1f92b6 | The watch and the independent check follow a handover's ticket back to the phone's. Only an empty ack ahead of its `Admit` goes unchecked, and whatever a phone of 0.4.0 ignores. |
 | e1b62000, 95e4aca1, 7580b1ed | Their four expected failures are new tests of listed issues. No passing test became one. |
 | a65bc83b | The layers now forbid all that the removed contract did. |
+
+## Four looser checks, made strict again
+
+| Was loosened by | Now | What shows it |
+| --- | --- | --- |
+| f01264ac | At each change of the record, the watch counts no tail that a running server has dropped, whatever its log shows (1ecfdc04). | A token taken from every listed server's memory is caught at the takeover. |
+| 044ac7df | A cell in doubt must have a former candidate's text, if any candidate that answered remembers that server (1ecfdc04). | A claim that ignores what others remember is caught. The judge reads that memory from the servers, so it would not see one forget too soon. |
+| 44581c47 | Storms spoil a last removal note again. Only sessions whose retention had passed are then excused, and the report counts them (1ecfdc04). | In a script, each of their phones gets `position_not_saved`, and no other text. `drain --erase` still spares such a note. |
+| 4c388592 | The independent check accepts a token's denial only on a link that was opened before the rotation ended (1f782541). | A planted denial on a later link is caught. |
+
+Three judges became looser at the same time, for [seeds that were false alarms](bugs/seeds-that-still-fail.md#the-sweep-from-60002280).
+
+| Commit | Change | What it still catches |
+| --- | --- | --- |
+| 4cdae5ba | A site's home that leads in doubt need not know an erasure until 5 s after the store is back in its reach. | Planted bugs in which it overlooks its own disk's erasure, or the store's after that time |
+| 20562c7b | A lost primary may leave a doubt if acks may have skipped its only standby. | The cell must still be served, in doubt of that server alone. |
+| 20562c7b | After a storm with changes of model, a drain has 180 s for its engine's replies to end. | A drain that never ends, and a cell that is not home 30 s later |

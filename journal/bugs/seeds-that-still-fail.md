@@ -4,6 +4,34 @@ State: partly fixed
 
 Found by: `chaos`
 
+## What is still open
+
+All of it is lateness, and nearly all is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.
+
+| Seeds | What the check said | Cause |
+| --- | --- | --- |
+| 60003692 `hub` at ce578370 | A wait of 50 s | The phone rightly waited out a doubt, until 9 s before the end. Others had filled the cache meanwhile, and a running reply is never put out. Keeping room for every waiting reply would shut out new riders for as long as a server stays dead. `tests/sim/test_late_waiting.py` has this as an expected failure. |
+| 60004939 `notices` at 1ecfdc04 | Not home in 30 s | It took 75 s. The home's own new prompts had all of its prefill, and copies for a return home go after those. The cell was served meanwhile. |
+| 60003382 `hub` and 60003828 `notices` at ce578370, 65000179 `hub` at 1ecfdc04 | The same | The first two were also waiting for the home's prefill. The third was not traced. |
+| 65000075 `hub` at 1ecfdc04 | No phone of one cell got a token | 30 phones shared caches of 4,000 tokens, and that cell's texts needed 1,400. A worker keeps room for the longest text that it has refused, but other workers' shorter texts take that room before enough has come free. |
+| 60003828 `notices` at 1471d05a, 60004146 `notices` at ce578370 | Resumes of 9.1 and 5.3 s | In the first, two cells failed over to two workers of one heir. Shares follow sessions, so the cell with 2 of 14 had little time for its long texts. The second was not traced. |
+| 60003138 `hub` at 738804b7; 60003814 `notices` and 60003914 `models` at ce578370 | Waits of 2.04, 4.0 and 2.3 s | Not traced |
+
+## The sweep from 60002280
+
+From ed166b1c to ce578370, 13 of 2,309 seeds failed, and at 07afceb4, 3 of 240. Those that are not in the table above are mended. Each passes on its own commit with the fix, unless the row says otherwise.
+
+| Seeds, less 60000000 | What the check said | Cause | Mended by |
+| --- | --- | --- | --- |
+| 3947 | `erased` | A site was cut off, one of its disks was wiped, and the other went back to before the erasure. Nothing in its reach knew of it, but the judge took every restarted server to have read the store. Such a site now has 5 s from the store's return, and the manual says so. | 4cdae5ba, in the judge |
+| 4902 | `overdue` | A phone left just after it had changed links, so its seat was kept for 10 s. The seat went on stamping the finished reply, which expired that much late. | 8b621b96 |
+| 2304, 4857 | No phone of one cell got a token | A cell admits only what its heir has room for. An heir's worker gets room only for what is claimed of it, and a cell with no session claimed nothing. So a text above an equal part of the cache was refused for ever. Such a cell now claims for the text that it refused. 4857 was not traced, and passes at 1471d05a. | 1471d05a |
+| 3464 | The same | Notices came faster than a small worker could prefill them, and each stayed ahead of the rider's prompt for 20 s. After the 3 s that its publisher waits, a notice now gets only spare time. In a script, the first token came after 5.5 s, where it had taken 19 s. | 1471d05a |
+| 2908 | A wait of 20 s | The primary was lost while acks may have skipped its only standby, so the cell [was recovered in doubt](lone-standby-waits-for-its-primary.md), and that phone could not vouch. The judge had expected a takeover. | 20562c7b, in the judge |
+| 3080, 3300 | Not home in 30 s | The home was still draining, since running replies needed its engine. The 30 s now count from the end of that. | 20562c7b, in the judge |
+
+Seed 3464 also shows a cost that was left. A worker goes through a shared prefix at its own small pace, even where the verifier holds it already for another. That took 18 s for 750 tokens.
+
 ## The sweep from 60000000
 
 It was meant to have 5,000 seeds. At about 30 CPU-seconds each, 1,992 had run when this was written, and 34 of them failed.

@@ -1,14 +1,17 @@
-"""A request that begins to wait after its reply has expired brings nothing back, after any number of recoveries."""
+"""Requests that wait in a cell in doubt, and what they get when it ends."""
 
+import pytest
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
+from simulated import fleet, flowing
 
+from draftcell.lab.sim.world import LateError
 from draftcell.protocol.peer import Wait, encode
 from draftcell.sessions import waits
 from draftcell.sessions.lines import CLOSED
 
 
-def test_a_copy_from_six_recoveries_ago_does_not_come_back():
+def test_a_copy_from_six_recoveries_ago_does_not_come_back_for_a_request_that_came_too_late():
     history = Doubted()
     history.ask(0.5)
     history.stop("s3")
@@ -29,3 +32,18 @@ def test_a_crowd_that_waits_in_a_cell_of_a_thousand_lines_saves_their_marks_once
         saved |= dict.fromkeys(waits.begun(saved, Wait(b"%12d" % number, bytes(12), 1, 0, 1), marks), 0)
     assert len(encode(saved)) < 40_000
     assert all(waits.gone_before(saved, wait) == marks for wait in saved)
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
+def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_have_filled_the_cache():
+    old = {"count": 1, "prompt_bytes": 4000, "reply_tokens": 1000, "vouches": False}
+    new = {"cell": 0, "count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}
+    sim = fleet({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 0.1, "cache_tokens": 4000}, old, new)
+    sim.run_for(3)
+    start = sim.faults.inject("kill", sim.machines["s2"])
+    for name in "s0", "s1":
+        sim.faults.inject("kill", sim.machines[name])()
+    sim.run_to(20)
+    assert sim.record(0).unmerged and len(flowing(sim) - {0}) > 2
+    start()
+    sim.run_until(lambda: 0 in flowing(sim, 0.5), 8, "the reply to go on")
