@@ -173,6 +173,19 @@ def test_a_drained_disk_is_no_longer_counted_on():
     sim.run_until(sim.machines[DISK].node.drained, 8, "the drain")
 
 
+def test_the_home_restarts_after_a_recovery_elsewhere_while_its_disk_is_drained():
+    sim = sited(STAYERS | {"count": 2}, for_s=3)
+    sim.machines[DISK].node.drain()
+    sim.run_until(sim.machines[DISK].node.drained, 8, "the drain")
+    mend = sim.faults.inject("full_disk")
+    sim.run_until(lambda: sim.record(0).quorum, 8, "a recovery")
+    sim.run_for(0.2)
+    sim.faults.inject("kill", sim.machines[HOME])()
+    mend()
+    sim.run_for(5)
+    assert len(flowing(sim, 0.9)) == 2
+
+
 def test_a_site_that_loses_both_machines_waits_until_an_operator_declares_them_off():
     sim = sited()
     repair = sim.faults.inject_into("power_loss", [sim.machines[name] for name in SITE])

@@ -71,7 +71,8 @@ class Site:
 
     def silent(self, now: float) -> bool:
         """No process of the site that it counts on has been heard of late, so nothing can be confirmed."""
-        heard_at = max((each.heard_at for each in self._trusted()), default=-inf)
+        fed = self._primary.in_sync.fed  # a drained one answers, and is sent no writes
+        heard_at = max((each.heard_at for each in self._trusted() if each.name in fed), default=-inf)
         return bool(self.needed) and now > heard_at + ABSENT_S + self._context.longest_round_trip_s(self.needed)
 
     def unlisted(self, now: float) -> bool:
