@@ -362,6 +362,8 @@ class Cell:
             cut_off = self.service.relayed()
             self.unreached = self.service.handover.reason == UNREACHED
             now, successor = self.context.clock.time(), self.service.handover.asked
+            if self.service.handover.reason == SWAMPED:
+                self._resources.shortage.gave_up_a_cell(now)
             if successor and (owed := riders.resumes(self.service.scheduler, now)):
                 self.relay.handed_over(now)
                 self.context.send(successor, peer.Resumes(self.settings.id, self.service.primary.epoch, owed))

@@ -113,7 +113,7 @@ class Handover:
             reason, wanted = UNREACHED, sorted(staying, key=lambda s: (s.passed_over_at, -plight.relays.count(s.name)))
         elif plight.swamped:
             staying.sort(key=lambda s: (s.passed_over_at, now - s.answered_at > ANSWER_S))  # it keeps to its choice
-            reason, wanted = SWAMPED, [s for s in staying if rule.relieves(plight, s.condition, self._settled(s, now))]
+            reason, wanted = SWAMPED, [s for s in staying if rule.relieves(plight, s.condition)]
         else:
             reason, wanted = HOMEWARD, [s for s in staying if self._settled(s, now) and not s.condition.starved]
         if not wanted:

@@ -85,9 +85,9 @@ def lagging(own: Plight, successor: Condition) -> bool:
     return failing(own) and better(own.lag_s, successor.lag_s) and successor.turns_s >= QUICKER * own.turns_s
 
 
-def relieves(own: Plight, successor: Condition, home: bool) -> bool:
+def relieves(own: Plight, successor: Condition) -> bool:
     """A swamped primary need not wait for a deadline to be in danger, since a planned move costs its riders little."""
-    busy = successor.starved or (successor.cells > 1 and not home) or successor.lacks(own.sessions)
+    busy = successor.starved or successor.lacks(own.sessions * max(successor.cells, 1))
     return not busy and own.lag_s > 2 * successor.lag_s and successor.turns_s >= QUICKER * own.turns_s
 
 

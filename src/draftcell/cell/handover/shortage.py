@@ -24,10 +24,13 @@ class Shortage:
         self._strain_s = 0.0  # for which it has needed rests, less the time since
         self._faltering, self._overloaded = Probation(), Probation(*OVERLOADED_S)
 
+    def gave_up_a_cell(self, now: float) -> None:
+        self._overloaded.faltered(now)
+
     def tick(self, now: float, elapsed_s: float, seats: int, guests: int) -> None:
-        """A process that gives no turns may be as busy as it likes, as when it takes several cells' archives."""
+        """A process that gives no turns may be far later, as when it takes several cells' archives."""
         stalls = self._stalls
-        strain = min(stalls.late_s / RESTS_FROM_S - 1, 1) if seats or guests else -1
+        strain = min(stalls.late_s / (RESTS_FROM_S if seats or guests else 2 * FULL_REST_TO_S) - 1, 1)
         self._strain_s = min(max(self._strain_s + min(elapsed_s, LATE_S) * strain, 0.0), PROMISED_WAIT_S)
         strained = strain > 0 and self._strain_s > ANSWER_S
         if stalls.stalling or strained or (self.starved and stalls.lost_s > ANSWER_S):
