@@ -19,7 +19,7 @@ from draftcell.cell.peers import Inbound, Peers, server_of
 from draftcell.cell.reminders import Reminders
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
-from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
 from draftcell.control.estimates.cpu import COPIED
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
@@ -32,6 +32,7 @@ from draftcell.engine.seating.capacity import surviving
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
+from draftcell.pool.forecast import STEPS
 from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasures
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
@@ -379,7 +380,8 @@ class Node:
         if self._found.get(cell) and self._yields(cell):  # one that it had no copy of may be dark too
             return False
         stalls, runner, absent = self.resources.stalls, self.resources.loop.runner, self.resources.model.absent
-        return runner.may_help(self._clock.time(), stalls.woke_at) and not (stalls.stalling or absent)
+        late = stalls.stalling or STEPS * stalls.late_s > RESERVE_S  # its loss would cost a guest less
+        return runner.may_help(self._clock.time(), stalls.woke_at) and not (late or absent)
 
     def _own(self, cell: int) -> list[Container[bytes]] | None:
         """The sessions that it checks even without lending: those that began here, or any of a cell that it holds."""
