@@ -174,4 +174,26 @@ The report's table of faults gave the power cut 3.25 s, while its check of the p
 
 ## 270 stations again
 
-The question is whether the mended rules for slow servers keep the two promises of time on the same machines. Only that size has shown the faults, since among 238 machines a few always lose half of their CPU. The layout stays the same, and the seed is new.
+The question is whether the mended rules for slow servers keep the two promises of time on the same machines. Only that size has shown the faults, since among 238 machines a few always lose half of their CPU. The servers' layout stays the same, and the seed is new.
+
+It ran at f048d4ad with seed 2, on 247 machines with 1,323 cores, for 246 core-hours. The crowd got nine more machines, since it had run 333 ms late. The fleet was whole 8 s after its launch had ended, and no machine was replaced.
+**The run still failed, but narrowly.**
+
+| | First run | Second run |
+| --- | --- | --- |
+| Exact, Saved, Once; dark cells | Held; none | Held; none |
+| Tokens/s from 40 to 80 s; in the whole run | 1,148,276; 1,119,761 | 1,263,908; 1,254,367 |
+| From 40 to 80 s: the first token at p99; the slowest 5%; refusals | 0.99 s; 5.15; 8,294 | 0.86 s; 6.85; 23 |
+| Slowest resume: the hub; the cut-off station; the power cut | 2.20; 0.66; **6.1 s** | 1.55; 0.31; 3.46 s |
+| Waits over 2 s; the longest | **2,953; 10.3 s** | **72; 2.10 s** |
+| Admitted replies that were refused | Not checked | **4** |
+| Catch-ups | 4,215 | 1,244 |
+| Load late at p99: phones; shapers | 333; 226 ms | 24; 33 ms |
+| The busiest process of an ordinary machine: median and most | 0.56 and 0.80 | 0.48 and 0.81 |
+| etcd: requests and writes a second | 330 and 100 | 285 and 80 |
+| `status` under load, with five servers dead | 3.1 to 3.7 s, with one hung | 1.4 to 2.0 s |
+| Cells whose home lost over 40% of its CPU in some 5 s | 67 | 43 |
+
+The hosts were kinder and the crowd more punctual, so not all of the gain is the product's. But of the cells whose home lost over 60%, eight of ten had been late, and now none of fourteen was.
+
+Five cells were late. One had 783 phones, and ran on a hub that had inherited it from a dead one. That hub's writes took up to 0.5 s for two seconds, and all four refusals came then. Three of the others had sound homes beside starved neighbours.
