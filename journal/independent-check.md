@@ -581,3 +581,34 @@ A run of that seed at 1b99bdc0, under the same load, had four late resumes, and 
 - Text that a restarted primary prefills from its own disk seemed able to poison the cache. By the source, the cache compares the tokens that an entry was made from.
 
 That prefill, a restarted server's putting off calls that are in no hurry, and the shorter wait for a recovery's last server had no history of their own, and were only read and left to the storms.
+
+## A second attack on the newest rules
+
+Another model that had written none of the code read the rules above, staged histories against them in the simulator, and mended what it found. Each fix has a test that failed first.
+
+| Rule | History | Result |
+| --- | --- | --- |
+| The record's retention | A successor with a shorter one, in a fleet with no edition | **[A reply expired early](bugs/successor-closes-lines-too-soon.md)** |
+| A removed cell's longest retention | Only a server with no copy has it | **Every copy went early**; the same file |
+| Former candidates are merged before a doubt ends | The missing server wakes just after the claim | **[A reply could not be resumed](bugs/doubt-ended-without-a-former-candidate.md)** |
+| Riders are handed on | Only the successor hears of a rider's move | **[Two cells went on with the reply](bugs/handed-rider-had-moved.md)** |
+| Staff go first | The newcomer that is turned away is the same phone | **[The server stopped](bugs/staff-turn-their-own-ask-away.md)** |
+| A wait notes the last four marks | A late request after six earlier recoveries: close together, far apart, and with wiped disks | Held |
+
+A returning phone's seat was only read. A late verdict goes by its job and not by the seat's number, and the drafts and guesses are dropped with the seat.
+
+`chaos` repairs nearly all of its faults, so it seldom sees a cell that stays dark. A script therefore drew up to eight faults for three to five servers, with one or two standbys and sometimes a site disk or workers, and left them in place.
+It had dead and cut-off servers, full disks, drains with erasure, power cuts and a wiped disk. It repaired only enough for two sound servers and one silent one at most, and then demanded tokens within 24 s.
+About 2,400 seeds lost no text. They found [four ways in which a stalled disk kept a cell dark](bugs/stalled-disk-keeps-a-cell-dark.md). Two more seeds were dark because [no standby reached the store](bugs/standbys-that-cannot-reach-the-store.md), which is open.
+
+These ran on real processes with etcd, under the judge of `tests/independent/storm`. The load was 28 to 64 on 32 cores, so no wait was judged.
+
+| Combination | Rounds | Tokens | Result |
+| --- | --- | --- | --- |
+| A hub's workers, a site disk, erasures, killed processes and `drain --erase` | 29 | 30,245 | Held |
+| An erasure and a power cut during `switch-model`, often with a dead server | 9 | 20,812 | Held |
+| A server dies under 0.4.0 and misses erasures before and after the upgrade. It returns in a power cut, in which all disks but one go back to 0.4.0. | 6 | 12,724 | Held. The earlier erasure was judged in three. |
+| A full disk in doubt or on the returning server, and then a power cut | 5 | 13,433 | Held |
+
+Three more runs reported faults that were the check's own, and are left out. In two the source was updated under the running servers, and one of those also showed that the judge did not yet know a held resume (a8b5e434).
+In the third, this release's `erase` was run by mistake against servers of 0.4.0. It exited with 1 but reached the store, so the upgrade also erased two replies begun since, as an erasure does to requests that never knew of it.

@@ -8,6 +8,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | open | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [Riders wait over 2 s when two helpers of a nearly full pool are lost at once](two-helpers-lost-at-once.md) | open | [random fleets](../even-prices.md#random-fleets) |
@@ -36,6 +37,10 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
+| [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | partly fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
+| [A successor expired sessions before it had heard of a longer retention](successor-closes-lines-too-soon.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
+| [A handover resumed a reply that had moved to another cell](handed-rider-had-moved.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
+| [A phone that asked as a rider and then as staff could stop its server](staff-turn-their-own-ask-away.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [No edit could be applied while the record store was down, not even `revoked`](nothing-applies-without-the-store.md) | fixed | [designing `apply`](../applying-settings.md#limits) |
 | [A running reply is refused when its phone changes link](running-reply-is-refused.md) | fixed | a second checker, on a hub held to two cores |
 | [A repeated resume loses the turn that is being checked](repeated-resume-loses-its-turn.md) | fixed | [the eleventh check of the promises](../promise-checks.md#the-eleventh-check-of-050) |

@@ -19,6 +19,8 @@ Only the missing server remembered the former candidate. A recovery takes that l
 
 That census also merges the former candidates that the returning server names (2f15a0db). `tests/sim/test_former_candidates.py` has the history, which fails without it.
 
+That missed a server which woke between the claim and its census, a span of about 2 ms in the simulator. It was merged, no doubt began, and nobody asked the old home. Since 3352ad1d the first census takes its list too.
+
 ## The cost
 
 If such a server is dead, the doubt lasts until it returns, is given up or is forgotten.

@@ -32,3 +32,13 @@ def test_a_spare_recovers_a_cell_whose_record_names_only_a_dead_server_and_a_ful
         start()
     sim.run_for(10)
     assert len(flowing(sim, 0.9)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="standbys-that-cannot-reach-the-store.md")
+def test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store():
+    sim = running(2, servers=5, for_s=3)
+    for standby in sim.members()[1:]:
+        sim.faults.inject("cut_from_records", standby)
+    sim.faults.inject("kill")
+    sim.run_for(8)
+    assert flowing(sim)
