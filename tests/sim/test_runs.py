@@ -36,7 +36,7 @@ def steps(monkeypatch):
 
 @pytest.fixture
 def always(monkeypatch):
-    monkeypatch.setattr("draftcell.control.estimates.cpu.RUNS_FROM", -1e9)
+    monkeypatch.setattr("draftcell.control.estimates.cpu.STRAINED_FROM", -1e9)
 
 
 def test_a_process_with_time_to_spare_commits_every_token_at_once(steps):

@@ -17,7 +17,8 @@ FULL_AT_S = 2 * TICK_S  # a process whose ticks run this late has no spare time,
 LEAST_TURN_S = 1e-6
 RESTS_FROM_S = 3 * TICK_S  # of lateness. One large batch may take a process nearly as long.
 LONGEST_REST_S, FULL_REST_TO_S = 0.9, 0.1
-RUNS_FROM, LONGEST_RUN_S = 0.5, 0.15  # of a core; and with a whole one
+STRAINED_FROM = 0.5  # of a core
+LONGEST_RUN_S = 0.15
 
 # What other work costs, in turns. This only prices spare time, so it need not be exact.
 TICK, COPIED, ARRIVAL = 2.0, 0.5, 3.0
@@ -30,7 +31,7 @@ class CpuCost:
         self.turns = 0  # since the last tick: committed here, or checked for a guest
         self.chores = 0.0  # the same for other work
         self.rest_s = 0.0  # after a turn, in which a session has another only if that is due
-        self.run_s = 0.0  # by which a filler's ack may be later still, so that its turn runs on (`engine/runs.py`)
+        self.strain = 0.0  # it rises to 1 as its own thread comes to fill a core
         self.spare = 1.0  # of its time
         self.turns_s = 1 / LEAST_TURN_S  # the most that it could give
         self._gap_s = self._elapsed_s = self._cpu_s = self._turns = self._work = self._seats = 0.0
@@ -49,11 +50,16 @@ class CpuCost:
         self.turns, self.chores = 0, 0.0
         self.spare = max(1 - max(self._cpu_s / self._elapsed_s, crowded), 0.0) * max(1 - late_s / FULL_AT_S, 0.0)
         self.turns_s = self._turns / self._elapsed_s + self.spare / max(self._cpu_s / self._work, LEAST_TURN_S)
-        self.run_s = LONGEST_RUN_S * max(self._cpu_s / self._elapsed_s - RUNS_FROM, 0.0) / (1 - RUNS_FROM)
+        self.strain = max(self._cpu_s / self._elapsed_s - STRAINED_FROM, 0.0) / (1 - STRAINED_FROM)
         # A rest adds to the process's own delays, so the later it is, the less it can afford.
         longest_s = LONGEST_REST_S * min((LATE_S - late_s) / (LATE_S - FULL_REST_TO_S), 1)
         rest_s = self.rest_s + elapsed_s / MEMORY_S * min(late_s / RESTS_FROM_S - 1, 1)
         self.rest_s = max(min(rest_s, longest_s), 0.0)
+
+    @property
+    def run_s(self) -> float:
+        """By which a gathered ack may be later still, so that its turn runs on (`engine/runs.py`)."""
+        return self.strain * LONGEST_RUN_S
 
     def seats(self, round_s: float) -> int:
         return int(round_s * self.turns_s)

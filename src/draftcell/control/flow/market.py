@@ -21,6 +21,7 @@ PRECIOUS_FILLERS = 0.85  # the slot price below which fillers are too few
 TOLERABLE_IDLE = 0.05  # stalls of a busy host cost up to that, however few the messages
 MESSAGE_GAIN = 2.0  # tokens for each second that the verifier idles
 DEAREST_MESSAGE = 0.5
+STRAINED_MESSAGE = 0.8  # more, if the process fills its core. A run's tokens then cost it less than a draft's.
 MATCHED_SMOOTHING, YOUNG = 0.012, 5  # at each batch; a new cell soon forgets its first, which had no drafts
 
 
@@ -77,9 +78,9 @@ class Market:
         return self.message_price > DEAREST_MESSAGE / 2
 
     @property
-    def runs(self) -> bool:
-        """Fillers' turns may last for several batches."""
-        return self._cost.cpu.run_s > self.turn_s
+    def prefers_runs(self) -> bool:
+        """The verifier waits for the process, and a turn with no order could last for several batches."""
+        return self.hurried and self._cost.cpu.run_s > self.turn_s
 
     def bought(self, now: float, slots: int, price: float) -> None:
         """On a helper. Plans follow the mean price of the verifiers that the cell uses."""
@@ -157,7 +158,8 @@ class Market:
         if self.fillers_are_few or self._home_slots < self._home_batches * cost.max_batch:
             idle = 0.0
         step = MESSAGE_GAIN * elapsed_s * (min(idle, 0.2) - TOLERABLE_IDLE)
-        self.message_price = min(max(self.message_price + step, 0.0), DEAREST_MESSAGE)
+        dearest = DEAREST_MESSAGE + STRAINED_MESSAGE * cost.cpu.strain * self.prefers_runs
+        self.message_price = min(max(self.message_price + step, 0.0), dearest)
 
     def price_uplink(self, wanted: Floats) -> None:
         floors = FLOOR * len(wanted)

@@ -68,8 +68,9 @@ def make_plans(
     outruns = tops_up & (token_s < market.turn_s) & (useful > 1)
     caught_up = np.minimum(1 + _whole(crowd.round_trip_s / beat_s), useful)
     racing = np.stack([caught_up, step, useful, _whole(useful + ahead)])
-    in_case = ~slow & (step_s < beat_s) & (not market.runs)  # it is passed over. An order would end its run.
-    filler_orders = np.where(outruns, racing, orders * (~timed | in_case))
+    filler_orders = np.where(outruns, racing, orders * (~timed | ~slow & (step_s < beat_s)))
+    if market.prefers_runs:
+        filler_orders *= ~timed
 
     arrives_s = crowd.round_trip_s + np.maximum(length * pace_s + piece_s, piece * pace_s + piece_s * length / piece)
     columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow, probe

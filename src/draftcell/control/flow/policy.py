@@ -93,7 +93,8 @@ class Flow(Controller):
         return self.rested(now) & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
 
     def may_run_on(self, seat: int) -> bool:
-        return self.bidders[seat].filler and not self._held[seat] and seat not in self.guesses.checking
+        cheap = self.bidders[seat].filler or self.market.slot_price < 1 + self.market.message_price
+        return cheap and not self._held[seat] and seat not in self.guesses.checking
 
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
