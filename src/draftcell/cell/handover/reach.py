@@ -118,9 +118,9 @@ class Reach:
         """No upload explains its silence. A few phones may all be in the middle of slow ones, but a crowd never is."""
         if now <= due_at:
             return False
-        if now > self._request_s[0] + PROMISED_WAIT_S:
-            self._request_s = now, self._asking_s() or self._request_s[1]  # in a long upload, no session is recent
         draft_s = self._drafting_s(phone)
+        if draft_s is None and now > self._request_s[0] + PROMISED_WAIT_S:
+            self._request_s = now, self._asking_s() or self._request_s[1]  # in a long upload, no session is recent
         upload_s = self._request_s[1] / WEAKEST_CHANNEL if draft_s is None else min(draft_s, UPLOAD_WITHIN_S)
         crowd = len(self.sample) == SAMPLE_PHONES and now > self.heard_at + FRESH_S
         return now > due_at + upload_s * (WEAKEST_CHANNEL / CROWD_CHANNEL if crowd else 1)

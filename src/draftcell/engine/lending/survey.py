@@ -86,6 +86,8 @@ class Survey:
 
     def cold(self, seat: int, text: CachedText, heirs: Flags) -> int:
         """What the best of them lacks of a text, which may have come since the snapshot."""
-        held = set().union(*(self._held[row] for row in np.flatnonzero(heirs).tolist()))
+        rows, cold = heirs.nonzero()[0].tolist(), self.pool.cold
+        held = set().union(*(self._held[row] for row in rows))
         whole = text.entry.tokens + sum(p.tokens for p in text.shared if p not in self._common and p.key not in held)
-        return int(self.pool.cold[:, self.seats == seat][heirs].min(initial=whole))
+        columns = (self.seats == seat).nonzero()[0].tolist()
+        return min([whole, *(int(cold[row, column]) for column in columns for row in rows)])
