@@ -127,6 +127,18 @@ def test_a_quick_standby_tops_a_copy_up_only_once_that_is_worth_an_order():
 
 
 @pytest.mark.parametrize(
+    ("strained", "length", "hosted", "holds"),
+    [(True, 100, 0, True), (False, 100, 0, False), (True, 400, 0, False), (True, 100, 1, False)],
+)
+def test_a_strained_primarys_plan_holds_while_a_seconds_tokens_fit_its_only_loss(strained, length, hosted, holds):
+    verifiers = [verifier(Speed(0.01, 0.11, turns_s=25_000, tokens_s=100_000)) for _ in range(3)]
+    host = [hosted] + [0] * 499
+    pool = snapshot(verifiers, [length] * 500, host, lend=False, tokens_s=60.0, most_sessions=900, strained=strained)
+    plan = make_plan(pool)
+    assert not plan.failover.pressing and plan.holds(500) == holds
+
+
+@pytest.mark.parametrize(
     ("count", "tokens_s", "hurried", "outgrown"), [(20, 200, False, False), (25, 5, True, False), (25, 200, True, True)]
 )
 def test_as_a_failover_nears_its_limit_copies_go_first_and_replies_may_not_outrun_them(

@@ -321,7 +321,8 @@ class Service:
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
         reserve, on_site = record.reserve is not None, record.site[:1] == (me,)
         tokens_s = self.goodput_tokens_s() / max(self.scheduler.running, 1)
-        return Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site)
+        strained = self._resources.cost.cpu.strain > 1 / 2
+        return Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site, strained)
 
     def _among_engines(self) -> engines.Reach:
         resources = self._resources

@@ -17,6 +17,7 @@ from draftcell.protocol.limits import STATUS_EVERY_S
 
 COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow unevenly and a copy cannot be divided
 SPARE_ORDER_S = 0.00025  # the least prefill for which a copy that no promise needs is worth the two servers' CPU
+STRAINED_ORDER_S = 0.001  # the same, if the primary has little to spare
 
 
 @dataclass
@@ -62,8 +63,9 @@ def make_plan(before: Snapshot) -> Plan:
         # A drain needs the same time and room, and goes first while it lasts. A return home can wait.
         if risk.pressing and max(left_s) <= 0 and (risk is not move or pool.leaving[HOME]):
             copies.hurry(risk, every=risk is failover or risk is move)
+    order_s = STRAINED_ORDER_S if pool.cell.strained else SPARE_ORDER_S
     for row in np.flatnonzero(pool.idle & pool.standbys & ~pool.leaving).tolist():
-        behind = pool.planned[row] >= SPARE_ORDER_S * pool.speeds[row].tokens_s
+        behind = pool.planned[row] >= order_s * pool.speeds[row].tokens_s
         copies.cover(Risk(pool, behind, pool.rows == row, inf, pool.speeds[row].batch_s), Rank.SPARE)
     copies.fill_home()
 
@@ -78,8 +80,11 @@ def make_plan(before: Snapshot) -> Plan:
     moves += [each for each in level(pool, free) if each.column not in placed]
     plan = Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
-    if not (moves or copies.orders or pressing or pool.leaving.any() or pool.urgent.any()):
-        plan.spare_tokens = (1 - MARGIN) * LEAST_HOSTING_S * float(failover.rates.sum())
+    if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
+        spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S
+        if pool.cell.strained and not pool.host.any():  # only the primary can be lost, so all of that margin counts
+            spare_s = (MARGIN * failover.most_s - failover.prefill_s) / (1 + len(pool.cell.others_s))
+        plan.spare_tokens = spare_s * float(failover.rates.sum())
     return plan
 
 

@@ -26,6 +26,7 @@ class Surroundings:
     most_sessions: int  # that this server's verifier has turns for
     reserve: bool  # the cell has one, so a single standby can take over
     on_site: bool  # it goes on if it is cut off, and so must be able to lose all of its helpers
+    strained: bool = False  # its process nearly fills a core
 
 
 @dataclass

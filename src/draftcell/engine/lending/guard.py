@@ -17,6 +17,7 @@ from draftcell.engine.prefill.text import AT_ONCE
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
 from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
+from draftcell.pool.risks import Risk
 from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
@@ -121,10 +122,10 @@ class Guard:
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
         cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
-        replaces = self._replaces(cold, now)
-        if not replaces and ((at_home and not (self._starved or self._has_turn(plan))) or cold >= self._refused):
+        replaces, failover = self._replaces(cold, now), plan.failover.admitting(cold)
+        if not replaces and ((at_home and not (self._starved or self._has_turn(failover))) or cold >= self._refused):
             return False
-        if (failover := plan.failover.admitting(cold)).prefill_s + self._others_s > self.most_s and not replaces:
+        if failover.prefill_s + self._others_s > self.most_s and not replaces:
             self._refused = cold
             return False
         host = [row for row, helper in enumerate(survey.helpers, start=1) if helper.number == placement.host[seat]]
@@ -153,9 +154,8 @@ class Guard:
             return False
         return bool(cold * len(whole := self._latest[0].pool.whole) <= 2 * whole.sum())
 
-    def _has_turn(self, plan: Plan) -> bool:
+    def _has_turn(self, failover: Risk) -> bool:
         """If the copies' lag alone were pressing, they would be hurried for ever, and an heir's riders kept out."""
-        failover = plan.failover.admitting(0)
         lagging = failover.kept[failover.heirs].any() and failover.lag_s > MARGIN * self.most_s
         return self._placement.prefill.budget.started + 1 <= self._most_started and not lagging
 
@@ -242,8 +242,9 @@ class Guard:
         turns = min(budget.most_sessions(now), around.most_sessions) - pool.running[HOME]
         self._started = budget.started
         self._most_started = budget.started + (0 if pool.urgent[HOME] > MOVE_S * pool.rates[HOME] else turns)
-        has_turn = self._has_turn(plan) or any(map(placement.quicker, placement.invited))
-        fits, admitted = plan.failover.admitting(0).fits, self._admitted()
+        one_more, admitted = plan.failover.admitting(0), self._admitted()
+        has_turn = self._has_turn(one_more) or any(map(placement.quicker, placement.invited))
+        fits = one_more.fits
         if (has_turn and fits) or self._open_at == inf:
             self._open_at = now
         self._thinning.note(admitted, self._open_at < now)
