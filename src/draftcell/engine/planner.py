@@ -26,6 +26,7 @@ MOST_OWED = 2.0  # rounds
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 DRAFTED_SMOOTHING = 0.2
 LOOK_EVERY_S = TICK_S  # at the deadlines, which takes as long however short the batches are
+STRAINED_LOOK_S = 0.05  # with a cache too, if the process fills its core
 NOBODY = np.zeros(0, np.int64)
 
 
@@ -64,7 +65,7 @@ class BatchPlanner:
         if queued and (recovering or wanted + lender.due < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
-        if prefill.needed or lender.due or starts_at >= self._look_at:
+        if lender.due or starts_at >= self._look_at or any(prefill.queue.waiting[rank] for rank in PRESSING):
             jobs, guests, due = self._pressing(cells, wanted, recovering, starts_at, queued, space)
         else:
             jobs, guests, due = [], [], [NOBODY] * len(cells)
@@ -111,7 +112,8 @@ class BatchPlanner:
         jobs = self._prefills(spare_s, slots, kept, space) if prefill.needed else []
         prefill_s = top_ups * cost.prefill_token_s + pace.queued_s(sum(job.prefill for job in jobs))
         self._most_drafted = 0 if bare else self._for_drafts(line, prefill_s)
-        self._look_at = starts_at + LOOK_EVERY_S * (owed < cost.max_batch)
+        every_s = max(LOOK_EVERY_S * (not prefill.needed), STRAINED_LOOK_S * cost.cpu.strain)
+        self._look_at = starts_at + every_s * (owed < cost.max_batch) if every_s else 0.0
         return jobs, guests, due
 
     def _guests(self, cells: list[CellScheduler], slots: int, owed: int, bare: bool, space: Space) -> list[Guests]:
