@@ -38,7 +38,7 @@ Only the last was built.
 
 ## The fix
 
-That ack is called `Wait`, and has the reason in a further field. Only an ask is ever refused.
+That ack is called `Wait`, and has the reason in a further field. Only an ask for a session that is not in the seat is ever refused.
 
 - A resume that cannot go on is held, and the primary tries it again when the phone would have. That lasts for 30 s, within which a phone repeats it.
 - A link that must prove itself is pinged, and sent `Admit` and `Wait`. Its next resume follows the pong, so the proof is as before.
@@ -53,6 +53,9 @@ The two checkers were then compared rule by rule. Ours lacked one more: with no 
 At bdb89a8f a challenge could be answered at once, which saved 0.25 s. But an `Admit` on a link that is not in use makes a phone resume, and the independent check's phones often resume on six links together.
 In `full-pool` one sent 200 requests a second, and then had no answer for 17 s, probably behind its own backlog. A phone is now challenged four times a second at most.
 That run also reported lost tokens. The check had taken a later sign of progress for the ack that follows an `Admit`, where a `Wait` had followed it.
+
+I had also taken every ask for a new request. But while a stalling primary holds an `Admit` back, its phone asks again on other links. At f048d4ad that still broke four of six runs of the hub on two cores, and four sessions of the 270 stations.
+So that was probably the first cause too. An ask for the seat's own session now gets `Wait`, even before its admission, which could overtake a refusal. If the seat's link is then dead, the first token waits 3 s for the phone's repeat.
 
 ## What it costs
 

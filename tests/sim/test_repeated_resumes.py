@@ -1,10 +1,13 @@
 """A phone may repeat a resume at any time, as it does at each change of link."""
 
+import random
+
 import pytest
 from simulated import LONG, Probe, events, fleet, flowing, running, target
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.holds import HELD_S
+from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import phone as wire
 
 SHORT = wire.Request(LONG.prompt, 1, 200)
@@ -97,6 +100,20 @@ def test_a_link_that_answers_every_challenge_at_once_sets_off_no_storm(monkeypat
     older.resume(SHORT, 0)
     sim.run_for(2)
     assert 4 <= len(older.all(wire.Wait)) <= 9
+
+
+@pytest.mark.parametrize("stalls", [False, True])
+@pytest.mark.parametrize("every_s", [0.01, 0.15, 0.6])
+def test_an_ask_that_is_repeated_on_any_link_is_never_refused_while_its_admission_is_late(every_s, stalls):
+    sim, rng = running(1, hardware=Hardware(sync_s=0.2), for_s=3), random.Random(1)
+    links = [Probe(sim) for _ in range(2)]
+    sim.run_for(0.2)
+    for step in range(int(4 / every_s)):  # the quickest overdraws its account
+        if stalls and not step % int(1.3 / every_s):
+            sim.world.after(0.25, sim.faults.pause(sim.primary()))
+        (links[1 - step] if step < 2 else rng.choice(links)).send(wire.Ask(1, LONG))
+        sim.run_for(every_s)
+    assert any(link.tokens() for link in links) and not any(link.all(wire.Refuse) for link in links)
 
 
 def apart():

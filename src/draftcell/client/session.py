@@ -110,7 +110,7 @@ class Session:
         self._next_ticket = next_ticket
         self._voucher = voucher
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
-        self._asking = False  # an ask has gone up, and no primary link has brought an admission since
+        self._asks = 0  # that have gone up, less those that were refused
         self._repeats = 0
         self._uploaded_by = 0.0  # on the slowest uplink
         self._quoter = quoter
@@ -157,14 +157,8 @@ class Session:
             return
         elif isinstance(message, Wait):
             self._wait(message.reason)
-        elif isinstance(message, Refuse) and self._asking and self.id is not None:
-            self._ask()  # an admission on another link has overtaken that ask
         elif isinstance(message, Refuse):
-            retry_s = max(message.retry_ms / 1000, LEAST_RETRY_S)
-            self._cancel_retry()
-            self._links.flowing = True  # it has nothing better to do than open its spare links
-            self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
-            self._listener.refused(message.reason, retry_s)
+            self._refuse(message)
         elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
         elif self.id is None:
@@ -187,7 +181,8 @@ class Session:
         self.draft.unsend()
         now, vouch = self._clock.time(), self._vouch()
         if self.id is None:
-            ask, self._asking = self._quoter.ask(self.ticket, self.request, self._misses), True
+            self._asks += 1
+            ask = self._quoter.ask(self.ticket, self.request, self._misses)
             data = encode_ask(msgspec.structs.replace(ask, vouch=vouch))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
@@ -220,7 +215,7 @@ class Session:
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self.from_cell = None  # whichever server says so, this cell has saved the session
         if by_primary:
-            self._answer_by, self._asking = None, False
+            self._answer_by = None
             self._cancel_retry()
             self.draft.unsend()
         if self.id is None:
@@ -260,6 +255,17 @@ class Session:
             self._wait_on()
         if new:
             self._listener.advanced()
+
+    def _refuse(self, refusal: Refuse) -> None:
+        self._asks -= 1
+        if self.id is not None and self._asks > 0:
+            self._ask()  # the admission of another ask has overtaken this, as from the last primary
+            return
+        retry_s = max(refusal.retry_ms / 1000, LEAST_RETRY_S)
+        self._cancel_retry()
+        self._links.flowing = True  # it has nothing better to do than open its spare links
+        self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
+        self._listener.refused(refusal.reason, retry_s)
 
     def _wait(self, reason: str) -> None:
         if self._answer_by is None:

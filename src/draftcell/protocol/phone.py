@@ -307,7 +307,7 @@ class Wait(Message, tag=18, omit_defaults=False):
 
 
 class Refuse(Message, tag=19):
-    """Only an ask is ever refused."""
+    """Only a new request is ever refused."""
 
     ticket: int
     retry_ms: int

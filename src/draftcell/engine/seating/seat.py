@@ -12,7 +12,7 @@ from math import inf
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job
-from draftcell.protocol.phone import Resume
+from draftcell.protocol.phone import Ask, Resume, handed_ticket
 from draftcell.sessions.session import Session
 
 STAFF_AHEAD_S = 600.0  # their new sessions stand in line as if they had come so much earlier
@@ -66,6 +66,14 @@ class Seat:
     def interrupted(self) -> bool:
         """Its phone is expected back for the rest of a reply."""
         return self.lost_at is not None and (self.inherited_reply if self.session is None else not self.session.finish)
+
+    def has_answered(self, ask: Ask) -> bool:
+        """It repeats the ask for this reply, whose admission is still on its way."""
+        if (session := self.session) is None or not (self.running or session.tokens):
+            return False
+        same_ticket = self.ticket in (ask.ticket, handed_ticket(ask.ticket, session.id))
+        asked, own = ask.request, session.head.request  # its text may be left out
+        return same_ticket and (asked.seed, asked.max_tokens) == (own.seed, own.max_tokens)
 
     def owed_elsewhere(self, connection: PhoneConnection) -> bool:
         """Its phone may still lack part of a reply, if only the last ack, and that link was not the one to get it."""

@@ -20,6 +20,7 @@ from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.vetting import Vetting
+from draftcell.models.base import UNVETTED
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched, Head
@@ -113,8 +114,6 @@ class SessionManager:
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
             self._contests.asked(connection)
-            if isinstance(message, Resume):
-                self._holds.resumes[connection] = message, now
             if connection.grant.staff:
                 self._admission.note_staff(connection.phone, now)
             if isinstance(message, Ask) or not message.position:
@@ -353,6 +352,9 @@ class SessionManager:
                 seats.await_request(seat)
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:
+        seat = self._seats.by_phone.get(connection.phone)
+        if isinstance(message, Resume) or (seat and seat.has_answered(message)):
+            self._holds.requests.setdefault(connection, (message, now))
         moved = isinstance(message, Resume) and self._migrations.origin(message) is not None
         ready = self.open and not self._scheduler.primary.ageing.closing
         ready &= self._engines.known or (isinstance(message, Resume) and message.position > 0)
@@ -393,6 +395,9 @@ class SessionManager:
         resume = Resume(ask.ticket, name, 0, vouch=ask.vouch)
         if (session := self._table.get(name)) is not None:
             self._resume(connection, resume, now, new=not session.tokens)
+            return
+        if objection == UNVETTED:
+            self._send(connection, Refuse(ask.ticket, int(RETRY_S * 1000), objection))
             return
         if not self._doubt.allows(connection.phone, resume, None, asked=True):
             self._hold(connection, resume, now)
@@ -540,24 +545,29 @@ class SessionManager:
         holder = seat and self._holder(seat, connection)
         if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
             return False
-        self._ask_again(connection, ticket, session, OTHER_LINK)
+        self._ask_again(seat, connection, ticket, session, OTHER_LINK)
         connection.account.refused(PHONE_TRIP_S, now)  # each answer sets off another request, perhaps on several links
         return True
 
-    def _ask_again(self, connection: PhoneConnection, ticket: int, session: Session | None, reason: str) -> None:
-        """Have the phone repeat its request, if it still uses this link. It repeats a resume once that is answered."""
-        if session is not None and connection in self._holds.resumes:
-            self._scheduler.admit(connection, ticket, session)
-            self._send(connection, Wait(ticket, reason=reason))
-        else:
-            self._send(connection, Refuse(ticket, int(PHONE_TRIP_S * 1000), reason))
+    def _ask_again(self, seat: Seat, link: PhoneConnection, ticket: int, session: Session | None, reason: str) -> None:
+        """Have the phone repeat its request, if it still uses this link. It does so at an admission, on any link.
+
+        The seat's own session is not refused even before that, since its admission could overtake the refusal.
+        """
+        held = link in self._holds.requests
+        if session is None or not (held or session is seat.session):
+            self._send(link, Refuse(ticket, int(PHONE_TRIP_S * 1000), reason))
+            return
+        if held or seat.running:
+            self._scheduler.admit(link, ticket, session)
+        self._send(link, Wait(ticket, reason=reason))
 
     def _dismiss(self, seat: Seat, reason: str) -> None:
         """The seat is about to be taken from its link, which may be the one that the phone is using."""
         if seat.connection is not None and seat.running:
             self._send(seat.connection, Wait(seat.ticket, reason=reason))
         elif seat.connection is not None:
-            self._ask_again(seat.connection, seat.ticket, seat.session, reason)
+            self._ask_again(seat, seat.connection, seat.ticket, seat.session, reason)
 
     def _seat(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> None:
         seats = self._seats

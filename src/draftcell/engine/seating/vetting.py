@@ -3,11 +3,10 @@
 from collections import deque
 from collections.abc import Iterator
 
-from draftcell.engine.seating.admission import RETRY_S
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.models.base import UNVETTED, Verifier
+from draftcell.models.base import Verifier
 from draftcell.protocol.engines import Engine
-from draftcell.protocol.phone import Ask, Refuse, Request, encode
+from draftcell.protocol.phone import Ask, Request
 from draftcell.protocol.requests import objection, unobeyed
 
 
@@ -31,13 +30,10 @@ class Vetting:
             self._verifier.vet(request.laid_out(), done)
 
     def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
-        """Each with the objection to it, if any. One that the verifier could not look over is told to ask again."""
+        """Each with the objection to it, if any."""
         while self._finished:
             connection, ask, request, reason, seconds = self._finished.popleft()
             connection.account.vetted(seconds, now)
             if self.asks.get(connection) is ask:
                 del self.asks[connection]
-                if reason == UNVETTED:
-                    connection.send(encode(Refuse(ask.ticket, int(RETRY_S * 1000), reason)))
-                else:
-                    yield connection, ask, request, reason
+                yield connection, ask, request, reason
