@@ -105,3 +105,14 @@ def test_a_cell_is_slow_to_return_to_a_home_that_it_overloaded():
     assert epochs(sim) == 2
     sim.settle()
     sim.conclude()
+
+
+def test_an_overfull_server_gives_up_one_cell_at_a_time_and_keeps_the_rest():
+    riders = {"count": 8, "cells": 4, "reply_tokens": 3000}
+    sim = running(riders, stations=[{"server": 0, "cells": [0, 1, 2, 3]}], max_batch=2, fixed_ms=15, for_s=4)
+    hub = sim.machines["s0"]
+    cost = hub.node.resources.cost  # which has learnt the new speed, so the verifier does not count as failing
+    hub.verifier.slow_to(135)
+    cost._moments[:], cost._fresh, cost.fixed_s = 0, [], 0.135
+    sim.run_for(5)
+    assert [sim.record(cell).primary.name for cell in range(4)].count("s0") == 3

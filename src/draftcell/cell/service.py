@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
+from math import inf
 from statistics import median
 from typing import TYPE_CHECKING
 
@@ -42,6 +43,7 @@ from draftcell.protocol.peer import Condition
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
+from draftcell.replication.timing import ANSWER_S
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.uplink.shares import ShareTable
 
@@ -76,6 +78,7 @@ class Resources:
     disk_only: bool = False
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
+    leaving: tuple[int, float] = (0, -inf)  # the last cell that a standby was asked to take, and when
     generation: int = 0  # see `Lineage`
     fingerprints: dict[str, str] = field(default_factory=dict)  # of the other servers' engines, as they last said
     pilot_cells: Container[int] = ()
@@ -229,7 +232,11 @@ class Service:
         if not self.session_manager.open:
             self.reach.reset(now)
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
-        self.handover.consider(now, own, self._plight(now, relays))
+        cell, asked_at = self._resources.leaving
+        second = cell != self._context.cell and now < asked_at + ANSWER_S
+        self.handover.consider(now, own, self._plight(now, relays)._replace(second=second))
+        if self.handover.reason:
+            self._resources.leaving = self._context.cell, now
         self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving
         self.scheduler.deadlines.outgrown = self.guard.outgrown
 

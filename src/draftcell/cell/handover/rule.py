@@ -59,6 +59,7 @@ class Plight(NamedTuple):
     hosts: Sequence[Load] = ()  # the helpers that do
     swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
     turns_s: float = 0.0  # that its process gives, if its own work is what holds it up
+    second: bool = False  # another of its cells is leaving, which may be enough
 
 
 def failing(own: Plight) -> bool:
@@ -73,7 +74,7 @@ def overfull(own: Plight) -> bool:
     """
     slots, batch_s, sessions, every = own.load
     long_s = PROMISED_WAIT_S if own.pooled else TOO_LONG_S
-    return sessions > 0 and own.wait_s > long_s and ceil(every / slots) * batch_s > PROMISED_WAIT_S
+    return sessions > 0 and not own.second and own.wait_s > long_s and ceil(every / slots) * batch_s > PROMISED_WAIT_S
 
 
 def better(own_lag_s: float, their_lag_s: float) -> bool:
