@@ -34,7 +34,7 @@ class Follower:
         self.heard_at = now
         self.lost_at: float | None = None  # when its link closed
         self.late_at = -inf
-        self.probation = Probation()  # after it has fallen behind, in which it takes no other standby's place
+        self.probation = Probation(first_s=4.0)  # after it has fallen behind, in which it takes no standby's place
         self.absent_at = -inf  # when a claim went ahead without it
         self.catch_up: CatchUp | None = None
         self.log_at = now  # when its catch-up will have gone on long enough to be logged

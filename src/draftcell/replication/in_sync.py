@@ -76,7 +76,8 @@ class InSyncSet:
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
         site = next((record.site for record in records if record.site), ())
         # One that has lately faltered takes no listed standby's place, since every phone would have to dial it.
-        hopeful.sort(key=lambda f: (f in starved) if f.name in (*listed, *site) else 2 * (now < f.probation.until))
+        kept = *records[0].names, *site
+        hopeful.sort(key=lambda f: (f in starved) if f.name in kept else 2 * (now < f.probation.until))
         hopeful.sort(key=lambda follower: follower.name in self.late or follower.name in self._unsteady)
         ailing = all(
             each.condition and not (each.condition.healthy and each.condition.leads)
