@@ -126,3 +126,23 @@ Any fixed timeout has such a point. The earlier pacing had only moved it.
 These were single runs, of all the changes together. `tests/storage/test_slow_store.py` runs the real clients on a virtual clock. Eight of them need 72 calls, and made 81, 96 and 118 at 20, 5 and 2 a second.
 
 A swap still reads before it writes. Dropping that read would have saved 16 of the 170 calls, which did not seem worth a change to what makes a swap safe. A store that takes over 30 s to answer still counts as down.
+
+## A member that dies while the pace is slow
+
+One stall of the whole store also counts as its pace, until a quicker call has been answered. If the member that a server asks first fell silent in that time, the server waited three times the stall before it asked another.
+After a stall of 10 s that was longer than any call lasts, so it never did, although the other two had a quorum.
+
+| Three real members all stop for | The next read after one then stops again, before | Now |
+| --- | --- | --- |
+| 2.5 s | 7.3 s | 0.7 s |
+| 6 s | 17.8 s | 0.8 s |
+| 14 s | None in 40 s | 0.7 s |
+
+| Option | Calls for the 72 that are needed, with three members that answer 20, 5 and 2 a second |
+| --- | --- |
+| As it was | 85, 110, 140 |
+| Believe a pace only after two slow answers in turn | 113, 155, 176 |
+| Repeat a call after 15 s at most, which was tried with a first form of the next | 85, 110, 149 |
+| Wait that long only while a member that was asked still answers `/version` on its anchor. Chosen. | 85, 110, 140 |
+
+That question needs no quorum and no disk, and is sent only while the pace is slow. A member that answers it and yet holds a call is still waited for.

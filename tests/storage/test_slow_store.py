@@ -31,14 +31,17 @@ class Etcd:
 
     def __init__(self):
         self.turn_s, self.calls, self.free_at, self.refusing = 0.001, 0, 0.0, False
+        self.latest = self.silent = None  # members
 
-    async def ask(self, path, body=None, headers=None, sending=lambda: None):
+    async def ask(self, url, path, body=None, headers=None, sending=lambda: None):
         sending()
+        await asyncio.sleep(1000 * (url == self.silent))
         if body is None or self.refusing:
             return 503 if body else 200, b""
         now = asyncio.get_running_loop().time()
         self.calls, self.free_at = self.calls + 1, max(self.free_at, now) + self.turn_s
         await asyncio.sleep(self.free_at - now)
+        self.latest = url
         reply = EMPTY | {"succeeded": True, "responses": [{}] * len(json.loads(body)["success"])}
         return 200, json.dumps(reply).encode()
 
@@ -46,7 +49,8 @@ class Etcd:
 @pytest.fixture
 def etcd(monkeypatch):
     monkeypatch.setattr(random, "uniform", random.Random(1).uniform)
-    monkeypatch.setattr(etcd_connections.Connection, "ask", (etcd := Etcd()).ask)
+    etcd = Etcd()
+    monkeypatch.setattr(etcd_connections.Connection, "ask", lambda to, *call, **more: etcd.ask(to.url, *call, **more))
     return etcd
 
 
@@ -122,3 +126,15 @@ def test_a_slow_store_that_refuses_for_a_moment_is_soon_asked_again(etcd):
         await call(records.read, 0)
 
     assert 12 < seconds_for(life) < 13
+
+
+def test_a_member_that_falls_silent_just_after_the_whole_store_has_stalled_is_passed_over(etcd):
+    async def life(records):
+        etcd.free_at = 14
+        records.probe(len)
+        await asyncio.sleep(15)
+        await call(records.read, 0)
+        etcd.silent = etcd.latest
+        await call(records.read, 0)
+
+    assert seconds_for(life, members=3) < 16

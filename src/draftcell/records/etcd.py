@@ -204,8 +204,10 @@ class EtcdStore(Store):
         def left_s(until: float = inf) -> float:
             return min(until, began + self._pace.patience_s) - loop.time()
 
-        def slow_s() -> float:
-            return self._pace.next_member_s if tries < count else self._pace.late_s
+        def awaited_s(pause_s: float) -> float:
+            """A slow store's pace is no reason to wait for members that have died."""
+            silent = (self._connections.silent(members[each].url, pause_s / 2) for each in asking.values())
+            return pause_s if self._pace.late_s <= pause_s or all(silent) else self._pace.late_s
 
         try:
             while left_s() > 0 and not (tries >= count and _most_are_other(reasons, count)):
@@ -215,7 +217,7 @@ class EtcdStore(Store):
                 late_s = max(ASK_ANOTHER_AFTER_S, 3 * self._usual_s) * 2 ** (tries // count)
                 asked_at, pause_s = loop.time(), min(late_s, ASK_ANOTHER_WITHIN_S) * random.uniform(0.8, 1)
                 tries += 1
-                while asking and (wait_s := min(left_s(asked_at + max(pause_s, slow_s())), pause_s)) > 0:
+                while asking and (wait_s := min(left_s(asked_at + awaited_s(pause_s)), pause_s)) > 0:
                     answered, _ = await asyncio.wait(asking, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                     for task in answered:
                         member, reply = asking.pop(task), task.result()

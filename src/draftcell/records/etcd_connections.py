@@ -96,6 +96,7 @@ class Connections:
         self._open: set[Connection] = set()
         self._anchors: dict[str, Connection] = {}
         self._unsent: dict[tuple[Connection, str], asyncio.Task[int]] = {}  # questions, by anchor and path
+        self._sounded_at: dict[str, float] = {}  # by member, while `silent` waits for its answer
         self._tasks: set[asyncio.Task[Any]] = set()
         self._closing: set[asyncio.Task[None]] = set()
         self._tended_at = -inf
@@ -127,6 +128,16 @@ class Connections:
             self._tended_at = now
             for url in self._urls:
                 self._spawn(self._tend(url, tls))
+
+    def silent(self, url: str, for_s: float) -> bool:
+        """It has ignored what a member answers at once, however slow its store. One that has not is asked again."""
+        if (anchor := self._anchors.get(url)) is None:
+            return True
+        now = asyncio.get_running_loop().time()
+        if url not in self._sounded_at:
+            self._sounded_at[url] = now
+            self._spawn(self._status(anchor, "/version")).add_done_callback(lambda _: self._sounded_at.pop(url))
+        return now >= self._sounded_at[url] + for_s
 
     async def close(self) -> None:
         for task in self._tasks:

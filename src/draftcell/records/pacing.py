@@ -8,19 +8,12 @@ import asyncio
 import random
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from typing import NamedTuple
 
 from draftcell.records.store import ANSWER_WITHIN_S, TRY_FOR_S, StoreError
 
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 0.8  # which a failover may lose after the store is back
 LONGEST_CALL_S = 30.0
-
-
-class Answer(NamedTuple):
-    sent_at: float = 0.0
-    took_s: float = 0.0
-    before_s: float = 0.0  # that a call took which was over by then
 
 
 class Pace:
@@ -30,22 +23,15 @@ class Pace:
     """
 
     def __init__(self) -> None:
-        self._newest = dict.fromkeys((False, True), Answer())
+        self._newest = dict.fromkeys((False, True), (0.0, 0.0))  # when each was sent, and how long it took
 
     def answered(self, write: bool, sent_at: float, now: float) -> None:
-        if sent_at >= (last := self._newest[write]).sent_at:
-            before_s = last.took_s if sent_at >= last.sent_at + last.took_s else last.before_s
-            self._newest[write] = Answer(sent_at, now - sent_at, before_s)
+        self._newest[write] = max(self._newest[write], (sent_at, now - sent_at))
 
     @property
     def late_s(self) -> float:
-        """No member is sent a call again before it has ignored that for this long."""
-        return 3 * max(each.took_s for each in self._newest.values())
-
-    @property
-    def next_member_s(self) -> float:
-        """After which another is asked. One stall says nothing of the next call, whose member may have died since."""
-        return min(3 * max(min(each.took_s, each.before_s) for each in self._newest.values()), LONGEST_CALL_S / 3)
+        """No call is sent again before it has been ignored for this long."""
+        return 3 * max(took_s for _, took_s in self._newest.values())
 
     @property
     def patience_s(self) -> float:
