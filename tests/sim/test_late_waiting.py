@@ -26,6 +26,20 @@ def test_a_copy_from_six_recoveries_ago_does_not_come_back_for_a_request_that_ca
     assert history.request() == "unknown_session"
 
 
+def test_a_wait_that_ended_in_a_final_error_does_not_make_a_later_one_count_as_in_time():
+    history = Doubted().lose(blank=True)
+    history.keeps_waiting(10)
+    history.sim.faults.go_on_without("s3")
+    history.sim.watch.give_up()
+    history.sim.run_for(RETENTION_S - 2)
+    assert history.request() == "unknown_session"
+    history.power_cut()
+    assert history.request() == "wait"
+    history.start("s3")
+    history.sim.run_for(3)
+    assert history.request() == "unknown_session"
+
+
 def test_a_crowd_that_waits_in_a_cell_of_a_thousand_lines_saves_their_marks_once():
     marks, saved = dict.fromkeys(range(2**20, 2**20 + 1000), CLOSED), {}
     for number in range(500):

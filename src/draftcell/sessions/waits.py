@@ -14,8 +14,8 @@ from draftcell.sessions.lines import Marks, draw
 
 
 def begun(waits: Waits, wait: Wait, marks: Marks) -> tuple[Wait, Wait]:
-    """The entries to save: that wait, and the marks at which its session first had one."""
-    first = next((each for each in waits if each.session == wait.session), None)
+    """The entries to save: that wait, and the marks at which its session's first standing one began."""
+    first = next(iter(standing({each: at for each, at in waits.items() if each.session == wait.session})), None)
     noted = tuple(sorted((gone_before(waits, first) if first else marks).items()))
     since = draw(noted)
     return replace(wait, since=since), Wait(b"", b"", 0, None, wait.line, since=since, marks=noted)
