@@ -31,3 +31,17 @@ def test_writes_are_shared_and_a_kill_loses_no_token(monkeypatch, fixed_ms, behi
     sim.faults.inject("kill")
     sim.run_for(2)
     sim.conclude()
+
+
+def test_reads_of_uneven_length_do_not_make_the_plan_late():
+    world, unread_s, late_s = World(1), [], []
+
+    def read():
+        world.now += unread_s.pop() if unread_s else 0.0
+
+    lookahead = Lookahead(world, lambda: True, read, lambda: late_s.append(world.now - ends_at))
+    for batch in range(100):
+        unread_s.append((0.001, 0.003)[batch % 2])
+        lookahead.before(ends_at := world.now + 0.03)
+        world.run_to(ends_at + 0.01)
+    assert max(late_s[50:]) < 0

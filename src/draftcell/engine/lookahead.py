@@ -8,6 +8,7 @@ from draftcell.ports import Clock, Timer
 LEAST_LEAD_S = 0.001  # also the longest read that the lead covers; one that usually takes longer is begun ahead of it
 MOST_LEAD_S = 0.015
 LEAD_MARGIN = 0.3  # of the least lead
+READ_MARGIN = 2  # times the usual read, or every other one would make the plan late
 LEAD_FADE, READ_SMOOTHING = 0.98, 0.1
 TOLERABLE_LATENESS = 0.03  # of the least lead, in the mean
 
@@ -34,7 +35,7 @@ class Lookahead:
         """Read and plan in time for a batch that starts then."""
         plan_at, self._ends_at = ends_at - self._lead_s, ends_at
         if self._read_s > LEAST_LEAD_S:
-            self._call_at(plan_at - self._read_s, partial(self._read_ahead, plan_at))
+            self._call_at(plan_at - READ_MARGIN * self._read_s, partial(self._read_ahead, plan_at))
         else:
             self._call_at(plan_at, partial(self._step, self._timed_read))
 
