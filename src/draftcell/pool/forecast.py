@@ -69,9 +69,11 @@ def hosting(host: Speed, heir: Speed, round_s: float = 0.0) -> tuple[float, floa
     return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
 
 
-def loan_s(helper: Speed, round_trip_s: float, guests: float) -> float:
-    """What a loan adds to a turn: its travel, and a batch. It counts two while few guests share its messages."""
-    return round_trip_s + helper.batch_s * max(2 - 2 * guests / slots(helper), 1)
+def loan_s(helper: Speed, round_trip_s: float, guests: float, round_s: float = 0.0) -> float:
+    """What a loan adds to a turn: its travel, and a batch. A helper's first guests must gain more than that, since
+    few of their turns share a message. The longer its round, the fewer do."""
+    first_s = max(helper.batch_s, round_s - 4 * helper.batch_s)
+    return round_trip_s + helper.batch_s + first_s * max(1 - 2 * guests / slots(helper), 0)
 
 
 def turn_s(server: Speed, sessions: float) -> float:

@@ -86,7 +86,7 @@ class Helper:
     @property
     def turn_s(self) -> float:
         speed, guests = self.stock.speed, self.sessions
-        return turn_s(speed, self.stock.sessions + guests) + loan_s(speed, self.round_trip_s, guests)
+        return turn_s(speed, self.stock.sessions + guests) + loan_s(speed, self.round_trip_s, guests, self.round_s)
 
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
