@@ -209,7 +209,6 @@ def test_a_plan_changes_nothing_in_its_snapshot():
     np.testing.assert_equal(vars(pool), before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-helpers-lost-at-once.md")
 def test_the_copies_allow_for_two_helpers_to_be_lost_at_once():
     pool = snapshot([BUSY, *[QUIET] * 5], [160] * 20, host=[1, 2] * 10)
     plan = make_plan(pool)

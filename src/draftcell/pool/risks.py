@@ -8,10 +8,11 @@ from typing import NamedTuple
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, prefill_rate
+from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, MOVE_S, failover_s, hosting, hosting_slack_s, prefill_rate
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
+NARROW = 8  # verifiers. With more, the margin on one helper's loss covers a second.
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
 
@@ -138,6 +139,13 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
         able = ~pool.barred[:, (holder == row) & pool.barred[HOME]].all(axis=1)  # for another engine, even unlent
         heirs = (pool.staying | able & ~pool.leaving) & (pool.rows != row)
         risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
+    if len(risks) > 1 and 4 < np.count_nonzero(pool.staying) <= NARROW:
+        # Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least.
+        worst = sorted(risks, key=lambda row: -risks[row].prefill_s)[:2]
+        most_s = min(max(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]), LEAST_HOSTING_S) for row in worst)
+        heirs, inherited = risks[worst[0]].heirs & risks[worst[1]].heirs, int(pool.running[worst].sum())
+        both = Risk(pool, np.isin(holder, worst), heirs, most_s, MARGIN * most_s, inherited)
+        risks |= {row: max(risks[row], both, key=lambda risk: risk.prefill_s / risk.most_s) for row in worst}
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
         risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN * most_s)
