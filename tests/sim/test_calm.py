@@ -53,3 +53,15 @@ def test_a_steady_cell_reviews_its_pool_once_a_second_and_a_growing_one_four_tim
     sim = fleet(CACHED, readers, *others, readers | {"count": 40, "join_s": [5, 7]}, servers=4, lend=True)
     sim.run_for(7)
     assert sum(3 < at < 5 for at in reviews) <= 3 and sum(at > 5 for at in reviews) >= 6
+
+
+def test_a_helper_with_no_text_is_found_lost_soon_after_one_that_had_some():
+    sim = fleet(CACHED, {"count": 24, "reply_tokens": 2000}, servers=12, lend=True)
+    sim.run_for(3)
+    helpers = sim.primary().node.cells[0].service.helpers.up()
+    host, bare = max(helpers, key=lambda each: each.sessions), min(helpers, key=lambda each: len(each.known))
+    stock = bare.stock
+    sim.run_until(lambda: bare.stock is not stock, 2, "its next poll to be answered", step_s=0.01)
+    for helper in host, bare:
+        sim.faults.pause(sim.machines[helper.name])
+    sim.run_until(lambda: not (host.up or bare.up), 0.75, "both to be found lost")

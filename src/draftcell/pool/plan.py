@@ -84,7 +84,8 @@ def make_plan(before: Snapshot) -> Plan:
         spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S
         if pool.cell.strained and not pool.host.any():  # only the primary can be lost, so all of that margin counts
             spare_s = (MARGIN * failover.most_s - failover.prefill_s) / (1 + len(pool.cell.others_s))
-        plan.spare_tokens = spare_s * float(failover.rates.sum())
+        dear = pool.cell.strained or pool.lenders.any()  # a review of two standbys costs little
+        plan.spare_tokens = spare_s * float(failover.rates.sum() * dear)
     return plan
 
 
