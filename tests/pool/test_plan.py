@@ -209,7 +209,11 @@ def test_a_plan_changes_nothing_in_its_snapshot():
     np.testing.assert_equal(vars(pool), before)
 
 
-def test_the_copies_allow_for_two_helpers_to_be_lost_at_once():
-    pool = snapshot([BUSY, *[QUIET] * 5], [160] * 20, host=[1, 2] * 10)
+HALF_LOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-helpers-lost-at-once.md")
+
+
+@pytest.mark.parametrize(("helpers", "tokens"), [(5, 160), pytest.param(3, 80, marks=HALF_LOST)])
+def test_the_copies_allow_for_two_helpers_to_be_lost_at_once(helpers, tokens):
+    pool = snapshot([BUSY, *[QUIET] * helpers], [tokens] * 20, host=[1, 2] * 10)
     plan = make_plan(pool)
     assert plan.orders or Risk(pool, pool.host > 0, ~np.isin(pool.rows, [1, 2]), plan.lost[1].most_s).fits
