@@ -107,3 +107,14 @@ def test_a_rush_is_admitted_on_a_strong_helper_only_as_fast_as_the_others_could_
     assert cached.service(sim).scheduler.placement.away > 8
     sim.faults.inject("pause", sim.machines["s1"])
     sim.conclude()
+
+
+def test_a_slow_station_whose_own_seats_are_taken_seats_long_prompts_on_helpers():
+    slow = [{"server": 0, "verifier": {"fixed_ms": 400}}]  # which has turns for two
+    verifier = {"max_batch": 2, "fixed_ms": 60, "prefill_token_ms": 1, "cache_tokens": 50_000}
+    riders = {"cell": 0, "count": 5, "prompt_bytes": 1200, "reply_tokens": 1000}
+    sim = fleet(verifier, riders, 1, 1, servers=4, lend=True, stations=slow)
+    sim.run_for(9)
+    assert cached.service(sim).scheduler.running == 5
+    sim.faults.inject("pause", sim.machines["s1"])
+    sim.conclude()

@@ -156,7 +156,8 @@ class Service:
         composer = Composer(
             table, resources.verifier.text, lambda: resources.listener.named, resources.generation, primary.doubt.whole
         )
-        loads = self._seats_elsewhere, lambda: resources.lender.hosted, lambda: placement.away * self.guard.roomy
+        loads = self._seats_elsewhere, lambda: resources.lender.hosted, lambda: placement.borrowed * self.guard.roomy
+        placement.full = lambda: self.guard.roomy and placement.at_home >= capacity.sessions(resources.cost)
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self.engines = engines.Engines(placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)

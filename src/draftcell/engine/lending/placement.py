@@ -69,6 +69,7 @@ class Placement:
         self.cached_at: dict[bytes, Cached] = {}  # of riders who are moving in, or whom the last primary handed over
         self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
+        self.full: Callable[[], bool] = bool  # any further seat is one that a helper gives
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.prefill = prefill
         self._helpers = helpers
@@ -87,6 +88,11 @@ class Placement:
     @property
     def at_home(self) -> int:
         return len(self.texts) - self.away
+
+    @property
+    def borrowed(self) -> int:
+        """The seats that helpers give the cell, with one for the next rider."""
+        return self.away + any(map(self.quicker, self.invited))
 
     @property
     def starting(self) -> int:
@@ -153,9 +159,10 @@ class Placement:
             self._unhost(seat)
 
     def destination(self, text: CachedText) -> Helper | None:
-        """Where a new session should start. None stands for home, as for a text too long to be only on one helper."""
+        """Where a new session should start. None stands for home, where a long text needs no second copy."""
         pace = self.prefill.pace
-        if not self.invited or text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2):
+        long = self.invited and text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2)
+        if not self.invited or (long and not self.full()):
             return None
         needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
         roomy = (h for h in self.invited if h.stock.room >= needed and h.engine == self.prefill.engine)
