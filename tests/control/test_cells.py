@@ -66,7 +66,7 @@ def test_choosing_shares_pays_when_drafts_are_heavy():
 @pytest.mark.parametrize("policy", ["flow", "cohorts", "loose", "lockstep"])
 def test_a_heavy_draft_on_the_weakest_channel_costs_no_phone_its_seat(policy):
     report = run(small("heavy-drafts", channel=((0, 0.05), (15, 0.05), (16, 0.8), (100, 1))), policy)
-    assert report.held and not report.refusals
+    assert report.held and not report.refusals and not report.put_off
 
 
 @pytest.mark.parametrize("policy", ["flow", "cohorts", "loose", "lockstep"])
@@ -111,7 +111,7 @@ def test_three_full_cells_on_one_verifier_keep_the_promises_and_get_equal_turns(
     trial.run_for(6)
     checker = trial.conclude()
     assert {row["server"] for row in trial.rows if row["event"] == "batch" and row["t"] > trial.start_s} == {0}
-    assert not checker.tally.refusals
+    assert not checker.tally.refusals and not checker.tally.put_off
     turns, tokens, served_at = Counter(), Counter(), {}
     for row in (row for row in trial.rows if row["event"] == "ack"):
         turns[row["phone"] // 100] += 1

@@ -22,7 +22,7 @@ def test_a_crowd_that_takes_the_spare_uplink_costs_no_uploading_phone_its_seat(p
     uplink = replace(whole.uplink, bytes_per_draft_token=16_000)
     scenario = replace(whole, duration_s=14, warmup_s=1, uplink=uplink, phones=(early, crowd))
     report = simulate(scenario, ControlSettings(policy=policy))
-    assert report.held and not report.refusals
+    assert report.held and not report.refusals and not report.put_off
 
 
 def test_a_floor_share_too_thin_for_a_light_message_costs_no_phone_its_seat():
@@ -31,7 +31,7 @@ def test_a_floor_share_too_thin_for_a_light_message_costs_no_phone_its_seat():
     riders = (replace(whole.phones[0], count=75),)
     scenario = replace(whole, seed=1, duration_s=16, warmup_s=8, verifier=verifier, uplink=uplink, phones=riders)
     report = simulate(scenario, ControlSettings(policy="cohorts"))
-    assert report.held and not report.refusals
+    assert report.held and not report.refusals and not report.put_off
 
 
 def silent_until_unseated(token_bytes, others):
@@ -73,7 +73,7 @@ def test_heavy_drafts_cost_no_phone_its_seat_however_weak_its_channel(weakest):
     crowd = replace(whole.phones[0], count=590, join_s=(0, 2))
     weak = replace(crowd, count=10, join_s=(2, 3), channel=(weakest, 2 * weakest), reply_tokens=1000)
     report = simulate(replace(whole, duration_s=30, warmup_s=8, phones=(crowd, weak)), ControlSettings())
-    assert report.held and not report.refusals
+    assert report.held and not report.refusals and not report.put_off
 
 
 @pytest.mark.parametrize("policy", ["cohorts", "loose", "lockstep"])

@@ -109,4 +109,5 @@ def test_distant_standbys_are_not_taken_for_weak_channels():
     whole = load_scenario("far-stations")
     crowd = replace(whole.phones[0], count=400, join_s=(0, 3))
     scenario = replace(whole, duration_s=8, warmup_s=4, station_round_trip_ms=500, phones=(crowd,), faults=())
-    assert simulate(scenario, ControlSettings()).refusals == 0
+    report = simulate(scenario, ControlSettings())
+    assert not report.refusals and not report.put_off

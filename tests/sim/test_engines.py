@@ -273,7 +273,7 @@ def test_the_new_model_may_have_a_cache_or_none(before, after):
     sim = started(before, servers=4)
     switching.switch(sim, replace(new(sim), prefill_token_ms=after))
     assert models_given(sim) == {0: {NEW}, 1: {NEW}, 2: {NEW}}
-    assert longest_gap_s(sim, 5) < 2 and not events(sim, "error") and not events(sim, "refuse")
+    assert longest_gap_s(sim, 5) < 2 and not events(sim, "error") and not events(sim, "refuse") + events(sim, "wait")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals-in-a-change-of-model.md")
@@ -287,4 +287,4 @@ def test_a_fleet_that_a_restart_would_not_fill_refuses_nobody_in_a_change_of_mod
     since_s = sim.now_s
     sim.call(last_but_one, last_but_one.node.drain)
     sim.run_for(8)
-    assert not events(sim, "refuse", since_s)
+    assert not events(sim, "refuse", since_s) + events(sim, "wait", since_s)

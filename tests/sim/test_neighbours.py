@@ -70,7 +70,7 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
     restart = sim.faults.kill(old)
     sim.run_for(2)
     assert cached.longest_wait_s(sim, since_s) < 1.8
-    assert not events(sim, "refuse", since_s)
+    assert not events(sim, "refuse", since_s) + events(sim, "wait", since_s)
     assert newcomer.all(wire.Admit)
     restart()
     newcomer.wait_for(wire.Admit, within_s=5)

@@ -22,4 +22,4 @@ def test_a_cell_takes_new_riders_while_its_drain_waits():
     sim.run_for(12)
     sim.faults.inject("drain")
     sim.run_for(15)
-    assert not events(sim, "refuse", 12)
+    assert not events(sim, "refuse", 12) + events(sim, "wait", 12)

@@ -61,7 +61,7 @@ def test_a_drain_spreads_its_prefill_and_its_verifier_works_meanwhile():
     assert sim.primary() is not old and cached.checkers(sim, 0, since_s + 2)[0] > 50
     assert prefilled_s(sim, since_s, sessions) < 0.6 * text_s
     sim.run_until(old.node.drained, 17, "the drain")
-    assert not events(sim, "refuse") and cached.longest_wait_s(sim, since_s) < 1.5
+    assert not events(sim, "refuse") + events(sim, "wait") and cached.longest_wait_s(sim, since_s) < 1.5
 
 
 @pytest.mark.parametrize("lend", [False, True])

@@ -71,7 +71,7 @@ def test_a_warm_standby_resumes_more_text_than_could_be_prefilled_in_time(kind, 
     repair = sim.faults.inject(kind)
     sim.run_for(5)
     repair()
-    assert not events(sim, "refuse")
+    assert not events(sim, "refuse") + events(sim, "wait")
     sim.conclude()
 
 

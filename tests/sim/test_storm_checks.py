@@ -250,6 +250,15 @@ def test_a_site_that_has_forgotten_an_erasure_is_excused_only_while_it_is_cut_of
         sim.run_for(6)
 
 
+def test_such_a_site_also_hears_of_it_from_another_server_though_the_judge_asks_only_for_the_store():
+    sim, heal = site_alone_after_an_erasure(disk_remembers=False)
+    sim.run_until(lambda: sim.excused[Excuse.ERASURE_FORGOTTEN], 12, "the site to serve the erased text")
+    for name in "s0", "s0-disk":
+        sim.faults.cut_from_records(sim.machines[name])
+    heal()
+    sim.run_until(lambda: len(sim.machines["s0"].node.stored(0) or ()) == 1, 5, "the erasure")
+
+
 @pytest.mark.parametrize("succeeds", [True, False])
 def test_a_session_that_an_erased_phone_begins_later_is_checked_like_any_other(succeeds):
     sim, custody = in_custody()

@@ -24,7 +24,7 @@ def test_a_heavy_tree_that_is_caught_by_a_crowd_costs_no_seat():
     sim = fleet({"max_batch": 64, "fixed_ms": 100}, *groups, uplink=uplink)
     sim.run_for(18)
     sim.conclude()
-    assert not events(sim, "refuse")
+    assert not events(sim, "refuse") + events(sim, "wait")
 
 
 def test_a_poll_does_not_make_a_lender_forget_the_turns_that_wait_for_its_batch():

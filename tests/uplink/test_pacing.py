@@ -83,7 +83,7 @@ def test_a_phone_deep_in_debt_keeps_its_tokens_coming_and_resumes_after_a_kill(a
     sim.run_for(15)
     assert longest_wait_s(sim) < 5
     assert len({row["phone"] for row in events(sim, "ack", 28)}) == 4
-    assert not events(sim, "refuse") + events(sim, "error")
+    assert not events(sim, "refuse") + events(sim, "wait") + events(sim, "error")
 
 
 def test_the_shares_that_phones_are_told_fit_the_uplink_and_keep_the_floor():

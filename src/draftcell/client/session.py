@@ -49,7 +49,7 @@ class Listener:
         """The session asks again after `retry_s`, unless it is cancelled."""
 
     def held(self, reason: str) -> None:
-        """The session has been admitted, but cannot go on yet. The cell keeps trying."""
+        """The session has been admitted, but has no seat for now. It goes on by itself."""
 
     def progressed(self) -> None:
         """The cell is prefilling for the session, which has to wait for that."""
@@ -272,7 +272,7 @@ class Session:
             self._ask()
         else:
             self._links.flowing, self._repeats = True, 0
-            self._listener.held(reason)
+        self._listener.held(reason)
 
     def _wait_on(self) -> None:
         """An empty ack ahead of the admission is a sign of progress, so the request need not go up again."""

@@ -116,6 +116,8 @@ class Checker:
                     self.tally.refused(reply, event.t, event.reason)
                     if reply.admitted_s is not None:
                         self.verdicts.broken("resume", event.t, f"{reply} was admitted, then refused: {event.reason}")
+            case events.Wait():
+                self.tally.put_off[event.reason] += 1
             case events.Leave():
                 self._stop_waiting(event.phone, event.t)
                 self.tally.left_s[event.phone] = event.t

@@ -56,6 +56,14 @@ class Refuse(Base):
     reason: str = ""
 
 
+class Wait(Base):
+    """An admitted reply has lost its seat, or cannot have one yet."""
+
+    phone: int
+    session: str
+    reason: str = ""
+
+
 class Ack(Base):
     phone: int
     session: str
@@ -166,7 +174,7 @@ class Load(Base):
     of: str = "phones"  # or "shaper"
 
 
-OfPhone = Ask | Admit | Refuse | Ack | Leave | Move
+OfPhone = Ask | Admit | Refuse | Wait | Ack | Leave | Move
 Event = Prefix | Posting | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 

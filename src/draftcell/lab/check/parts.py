@@ -48,6 +48,7 @@ class Part(Struct):
     excused: int
     counts: list[dict[int, int]]
     reasons: dict[str, int]
+    put_off: dict[str, int]
     window_tokens: list[int]
     first_tokens_s: list[tuple[int, FirstWait]]
     reply_times_s: dict[int, list[float]]
@@ -85,6 +86,7 @@ class PartChecker(Checker):
             excused=waits.excused,
             counts=[*self._counts()],
             reasons=tally.reasons,
+            put_off=tally.put_off,
             window_tokens=tally.window_tokens,
             first_tokens_s=tally.first_tokens_s,
             reply_times_s=tally.reply_times_s,
@@ -138,6 +140,7 @@ class PartChecker(Checker):
         for counts, more in zip(self._counts(), part.counts, strict=True):
             counts.update(more)
         tally.reasons.update(part.reasons)
+        tally.put_off.update(part.put_off)
         tally.window_tokens = [sum(both) for both in zip(tally.window_tokens, part.window_tokens, strict=True)]
         tally.first_tokens_s += part.first_tokens_s
         tally.reply_times_s |= part.reply_times_s

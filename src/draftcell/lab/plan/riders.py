@@ -60,7 +60,8 @@ def most_riders(scenario: Scenario, kind: Kind, target: Target, most: int) -> Se
         report = simulate(station(scenario, kind, riders, passing), ControlSettings(floor_tokens_s=rate))
         rates = report.goodput_tokens_s, report.median_tokens_s, report.slowest_5_percent_tokens_s
         first_s = report.first_token_s.p99
-        return Served(riders, *rates, first_s, report.held and not report.refusals and first_s <= target.first_token_s)
+        seated = not (report.refusals or report.put_off)
+        return Served(riders, *rates, first_s, report.held and seated and first_s <= target.first_token_s)
 
     if passing:
         return search(serve, rate, most, most)

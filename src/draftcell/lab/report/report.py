@@ -99,6 +99,7 @@ class Report(Struct, kw_only=True):
     refusals_before_fault: int
     refusals_by_reason: dict[str, int]
     refused_phones: int
+    put_off: dict[str, int]  # the times that an admitted reply was told to wait, by reason
     promises: dict[Promise, Verdict]
     goodput_by_5_s: list[float]  # from the start, with the warm-up
     worst_resumes: dict[str, Worst]  # by group of faults
@@ -176,6 +177,7 @@ def measure(checker: Checker) -> Report:
         refusals_before_fault=tally.refusals_before_fault.total(),
         refusals_by_reason=dict(tally.reasons.most_common()),
         refused_phones=len(tally.refusals),
+        put_off=dict(tally.put_off.most_common()),
         promises=dict(verdicts),
         goodput_by_5_s=[
             round(tokens / min(WINDOW_S, scenario.duration_s - index * WINDOW_S), 1)

@@ -60,6 +60,8 @@ def _figures(report: Report) -> Table:
     table.add_row("Phones", f"{len(report.phones):,}; {seats}")
     for reason, count in report.refusals_by_reason.items():
         table.add_row("Refusals", f"{count:,}: {reason}")
+    for reason, count in report.put_off.items():
+        table.add_row("Put off", f"{count:,}: {reason}")
     table.add_row("New primaries", f"{report.takeovers:,} after a fault, {report.handovers:,} by handover")
     if used := [verifier for verifier in report.verifiers if verifier.batches]:
         loads = [verifier.busy for verifier in used]

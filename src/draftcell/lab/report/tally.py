@@ -42,6 +42,7 @@ class Tally:
         self.reply_times_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
         self.refusals: Counter[int] = Counter()
         self.reasons: Counter[str] = Counter()  # of those refusals
+        self.put_off: Counter[str] = Counter()  # why admitted replies were told to wait
         self.left_s: dict[int, float] = {}
         self.cells_with_shares: set[int] = set()
         self.work: defaultdict[int, Work] = defaultdict(Work)
