@@ -331,3 +331,14 @@ def test_a_write_that_arrives_after_the_erasure_puts_no_text_in_an_empty_copy(mo
         receive(*step)
     sim.run_for(0.2)
     assert not copy.table and reserve.name not in holders(sim)
+
+
+def test_an_ask_that_the_server_holds_does_not_bring_its_prompt_back():
+    sim = running(1, for_s=3)
+    (probe := Probe(sim)).ask(RUNNING)
+    sim.primary().node.cells[0].connections["probe"][0].account.paid_at = sim.world.now + 8  # overdrawn for 3 s
+    probe.send(wire.Ask(1, RUNNING))
+    probe.wait_for(wire.Wait)
+    erase(sim, *sim.machines.values())
+    sim.run_for(5)
+    assert probe.all(wire.Error) and holders(sim) == []

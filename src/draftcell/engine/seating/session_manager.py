@@ -237,6 +237,8 @@ class SessionManager:
 
     def erasing(self, now: float) -> None:
         """Erased sessions are about to be dropped, so stop serving them, and write whatever is waiting."""
+        for link in [link for link, (request, _) in self._holds.requests.items() if isinstance(request, Ask)]:
+            self._withdraw(link)  # another try would save its prompt anew. A phone that still wants it asks again.
         self._deferred |= self._vetting.asks  # they may quote what is erased, so they are composed again
         self._vetting.asks.clear()
         for seat in list(self._seats.by_phone.values()):
