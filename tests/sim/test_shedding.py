@@ -3,9 +3,12 @@
 import logging
 
 from sim import test_prefill as cached
-from simulated import epochs, running
+from simulated import Probe, epochs, running
 
+from draftcell.engine.limits import Limit
+from draftcell.engine.seating.admission import RUSH
 from draftcell.lab.sim.machine import Hardware
+from draftcell.protocol import phone as wire
 
 SOUND = Hardware(call_s=1e-6)
 LONG = {"count": 8, "reply_tokens": 3000}
@@ -116,3 +119,17 @@ def test_an_overfull_server_gives_up_one_cell_at_a_time_and_keeps_the_rest():
     cost._moments[:], cost._fresh, cost.fixed_s = 0, [], 0.135
     sim.run_for(5)
     assert [sim.record(cell).primary.name for cell in range(4)].count("s0") == 3
+
+
+def test_of_a_rush_that_piled_up_behind_a_late_tick_only_a_few_are_let_in_before_the_next():
+    sim = running({"count": 1}, for_s=2)
+    probes = [Probe(sim, name=f"probe{number}") for number in range(20)]
+    sim.run_for(0.3)
+    service = sim.primary().node.cells[0].service
+    service.session_manager._review_at += 0.5
+    sim.run_for(0.25)
+    for probe in probes:
+        probe.send(wire.Ask(1, wire.Request("Which platform?", seed=1, max_tokens=10)))
+    sim.run_for(0.2)
+    refusals = [refusal.reason for probe in probes for refusal in probe.all(wire.Refuse)]
+    assert refusals == [Limit.CPU] * (len(probes) - RUSH)

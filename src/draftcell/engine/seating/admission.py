@@ -2,17 +2,19 @@
 
 import zlib
 from collections.abc import Callable, Collection
-from math import ceil
+from math import ceil, inf
 
 from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.limits import Limit, Thinning
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS
+from draftcell.replication.timing import HEARTBEAT_S
 
 RETRY_S = 1.0
 RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
 RETRY_RESUME_S = 0.25
 LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
+RUSH, RUSHED_AFTER_S = 8, 2 * HEARTBEAT_S  # newcomers who are let in between two reviews, once the next is overdue
 STAFF_KEPT_S = 900.0  # after one of the staff has asked, for which a seat is kept for that phone
 SPARE_STAFF_PART = 0.01  # of the seats, that are meanwhile kept for staff who have yet to ask
 MOST_STAFF_PART = 0.1  # that may stand empty for them
@@ -48,10 +50,12 @@ class Admission:
         self._capacity = capacity
         self._resuming: dict[str, float] = {}
         self._line_until = 0.0
+        self._arrivals, self._reviewed_at = 0, inf
         self._thinning = Thinning()
 
     def review(self, now: float) -> None:
         self._seats()
+        self._arrivals, self._reviewed_at = 0, now
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
         self._staff = {phone: until for phone, until in self._staff.items() if until > now}
 
@@ -83,7 +87,9 @@ class Admission:
         """For a new request with no seat, before it is vetted. The less CPU is spare, the later its phone returns."""
         cpu = self._capacity.cpu
         cpu.chores += ARRIVAL
-        if seats < self._capacity.by_cpu() or self._thinning.places(seats) > 0 or phone in self._staff:
+        self._arrivals += 1
+        rushed = self._arrivals > RUSH and now > self._reviewed_at + RUSHED_AFTER_S  # the measure of CPU is stale
+        if (seats < self._capacity.by_cpu() and not rushed) or self._thinning.places(seats) > 0 or phone in self._staff:
             return None
         retry_s = RETRY_S / max(cpu.spare, RETRY_S / RETRY_BUSY_S)
         self._line_until = now + LINE_KEPT_S
