@@ -1,12 +1,12 @@
 """What a process gives up when it is short of CPU, in order.
 
-1. Its riders' turns that are not due, by rests (`control/estimates/cpu.py`).
-2. Its work for other servers. It says that it is *starved*, and they take their copies and their sessions elsewhere.
+1. Its work for other servers. It says that it is *starved*, and they take their copies and their sessions elsewhere.
+2. Its riders' turns that are not due, by rests (`control/estimates/cpu.py`).
 3. Its cell, if it is still *swamped* and a standby would do better.
 """
 
 from draftcell.cell.handover.lag import Stalls
-from draftcell.control.estimates.cpu import FULL_AT_S, FULL_REST_TO_S, RESTS_FROM_S
+from draftcell.control.estimates.cpu import FULL_AT_S, FULL_REST_TO_S
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.probation import Probation
 from draftcell.replication.timing import ANSWER_S, LATE_S
@@ -21,7 +21,7 @@ class Shortage:
         self.starved = False
         self.swamped_s = 0.0  # for which its host has been to blame for that, or rests have not been enough
         self._stalls = stalls
-        self._strain_s = 0.0  # for which it has needed rests, less the time since
+        self._strain_s = 0.0  # for which it has had no time to spare, less the time since
         self._faltering, self._overloaded = Probation(), Probation(*OVERLOADED_S)
 
     def gave_up_a_cell(self, now: float) -> None:
@@ -30,7 +30,7 @@ class Shortage:
     def tick(self, now: float, elapsed_s: float, seats: int, guests: int) -> None:
         """A process that gives no turns may be far later, as when it takes several cells' archives."""
         stalls = self._stalls
-        strain = min(stalls.late_s / (RESTS_FROM_S if seats or guests else 2 * FULL_REST_TO_S) - 1, 1)
+        strain = min(stalls.late_s / (FULL_AT_S if seats or guests else 2 * FULL_REST_TO_S) - 1, 1)
         self._strain_s = min(max(self._strain_s + min(elapsed_s, LATE_S) * strain, 0.0), PROMISED_WAIT_S)
         strained = strain > 0 and self._strain_s > ANSWER_S
         if stalls.stalling or strained or (self.starved and stalls.lost_s > ANSWER_S):
