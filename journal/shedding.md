@@ -6,15 +6,84 @@
 It was just as busy once its cell had gone, and then took 22 s to catch up on 0.1 MB. So its own riders were not what held it up.
 
 `benchmarks/starved.py` stops and continues some servers of eight, for spells of random length. Timing each kind of message on one of them showed the rest.
-Three cells' writes arrived faster than it could take them, so each turn of its loop read more than the last, and it ticked once a second. Each primary dropped it, caught it up and listed it again, and it never stopped being sent every write.
+Three cells' writes arrived faster than it could take them, so each turn of its loop read more than the last, until it ticked once a second. Each primary dropped it, caught it up and listed it again, and never stopped sending it every write.
 
 ## The rules
 
-1. **A standby that is dropped keeps its stream.** It used to be caught up afresh, as did the sound one that later gave way to it. Meanwhile the cell had no reserve.
-2. **Probation** (`replication/probation.py`). One that has fallen behind takes no listed standby's place for 1.25 s, then 5 s and then 20 s. Each change of the list makes every phone dial.
-3. **A starved server says so, and is sent no writes.** Its primaries go on to their next candidates, as if it were dead, and feed it only to make up three followers. A cell's home and its site disk are always fed.
-4. **It lends nothing.** To the pool it is leaving, so its guests go as they would in a drain.
-5. **Then its cell goes, by a planned move,** to a standby that has half its lag, has room, and has not just taken another. A hub at home keeps its cells.
-6. **While sessions rest, an idle verifier is looked at once a tick,** and not at every message. That took up to 48 ms of the 160 ms that a process had in each second, and now takes about 8.
+A process is **starved** if it keeps stalling, or if its ticks have run over 40 ms late for half a second (`cell/handover/shortage.py`). Once relieved it would always look well again.
+So if it had riders then, it stays starved for 60 s, and four times as long after each relapse.
 
-A process is starved if it keeps stalling, or if [rests](cpu-in-admission.md) have failed for half a second to bring its ticks within 60 ms. If it had riders then, it stays so for 60 s, and four times as long after each relapse.
+1. **A standby that is dropped keeps its stream.** It used to be caught up afresh, as was the sound one that later gave way to it. Meanwhile the cell had no reserve.
+2. **Probation.** One that has fallen behind takes no listed standby's place for 4 s, and up to 20 s after relapses. Each change of the list makes every phone dial.
+3. **A starved server is sent no writes.** Its primaries go on to their next candidates, as if it were dead, and feed it only to make up three followers. A cell's home and its site disk are always fed.
+4. **It lends nothing.** To the pool it is leaving, so its guests go as in a drain. Once five of its late steps exceed the reserve, it counts as lost.
+5. **Then its cell goes,** by a planned move if there is time. The standby must have half its lag, have room, and not have just taken another cell. If the primary's own work is what holds it up, the standby must also have the CPU for four times its turns.
+6. **While sessions rest, an idle verifier is looked at once a tick,** and not at every message. That took up to 48 ms of the 160 ms that a process had in each second, and now takes 4 to 11.
+
+## What each gained alone
+
+The simulator ran `benchmarks/starved.toml` with half of the riders, on one seed, at f048d4ad with the other rules patched out. Over 5 s, two servers' calls rose to 30 µs, which is fifteen times the usual, and stayed there for 15 s.
+The server between them paused for 0.45 s in every 2.5 s.
+
+| Rule | Waits over 2 s | The longest | Tokens/s | Catch-ups | Changes of a list |
+| --- | --- | --- | --- | --- | --- |
+| None | 474 | 16.18 s | 7,345 | 28 | 41 |
+| 1. Keep the stream | 287 | 5.85 s | 7,296 | 3 | 44 |
+| 2. Probation | 354 | 8.29 s | 7,345 | 26 | 39 |
+| 3. No writes | 26 | 2.80 s | 7,569 | 50 | 52 |
+| 4. No lending | 498 | 16.18 s | 7,345 | 28 | 41 |
+| 5. The move | 39 | 2.36 s | 11,769 | 26 | 36 |
+| 6. Fewer looks | 445 | 15.13 s | 7,313 | 30 | 45 |
+| All | 28 | 2.10 s | 11,098 | 20 | 48 |
+| All, at 88cc893d | 32 | 2.63 s | 10,626 | 17 | 28 |
+
+Those two servers had no guests. A helper with five, whose calls went from 1 to 200 µs, made them wait 3.46 s before, 2.37 s when it only left, and 1.05 s with all of rule 4 (1bde67ad).
+
+Probation gained little because of a mistake. A standby still counted as listed while an old record bound, and its first term was 1.25 s. In the metro's next run, 170 of 333 returns to a list came within 4 s, and 52 within half a second. Both were changed in ebec4179.
+
+Shedding began at 60 ms at first, as rests do. But new riders are refused from 40 ms, and only six of 270 servers ever shed. With no pausing server, three seeds gave 1.74, 1.73 and 2.26 s at 60 ms, and 1.57, 1.71 and 1.62 s at 40 ms (719f4c2f).
+
+## On real processes
+
+Eight servers and their 1,035 phones had eight cores. Two servers ran for 12% of the time, and five more for 25% to 70%, with stops of 20 ms on average. So the fleet as a whole was short of CPU.
+The first two rows took turns. The phones ran 20 to 94 ms late at p99, and the host withheld up to a fifth of the machine.
+
+| | Waits over 2 s | The longest | Tokens/s | Catch-ups, of which 24 are the founding's |
+| --- | --- | --- | --- | --- |
+| Before | 528; 127; 11 | 3.62; 3.51; 2.31 s | 4,694; 6,698; 7,182 | 78; 73; 65 |
+| With a first term of 25 s | 0; 0; 49 | 1.61; 1.67; 2.73 s | 7,667; 7,028; 8,757 | 55; 48; 51 |
+| With 60 s, as in f048d4ad | 0; 0; 0 | 1.79; 1.78; 1.90 s | 6,932; 6,552; 6,484 | 46; 47; 38 |
+| That, and admission closes at 25 ms (not kept) | 0; 7; 0 | 1.61; 2.38; 1.37 s | 6,673; 7,685; 7,679 | 48; 47; 38 |
+
+A full primary that lost four fifths of its CPU at once still made riders wait 2.84 and 3.21 s, in two runs on six cores. With 65% lost the longest was 1.61 s.
+
+## What lost, and wrong guesses
+
+None of these was committed alone.
+
+| Option | What happened |
+| --- | --- |
+| A term of 3 s, whatever the cause | Servers were relieved, looked well and were loaded again. There were 90 catch-ups and eight moves, against 65 and five with no rule. |
+| The usual forecast for the planned move | It counted the primary's own stalls against leaving, and so held the cell there. |
+| Moving whenever a standby has room | An equally slow standby thought that it had twice the turns. The cell went there and back, and riders waited 6.2 s, where staying kept the 2 s. |
+| No standby that leads two cells | It sent a cell past a sound server to one that kept pausing. Such a standby now needs that many times the room. |
+| Resuming riders on the successor even in a hurried move | 1.87, 1.73 and 1.65 s, against 1.74, 1.73 and 2.26 s. That was too little to tell. |
+| Fewer, larger writes for a slow standby | Not built. Its time followed the sessions in a write more than the number of writes. |
+
+I had expected the catch-ups to be most of the cost. Ending them alone left waits of 5.85 s, and rule 3 makes more of them.
+
+## A hub on two cores
+
+Its waits came in the rush. A worker reads all that phones have said before each batch, and a newcomer costs it far more than a turn. So one late read made the next longer, and ticks were up to 1.1 s apart.
+Meanwhile admission went by a measure from before the rush, and standbys took the worker for lost.
+
+A cell whose review is overdue now lets in eight newcomers, and refuses the rest (dbcb15da). In these runs 8,000 phones joined in 10 s. Two hubs ran side by side on 16 cores each, and the commits took turns. The phones ran 60 to 200 ms late at p99.
+
+| | Waits over 2 s | The longest | Moves |
+| --- | --- | --- | --- |
+| Before | 0; 1,272; 0; 32; 402; 0 | 3.82 s | 0; 1; 8; 7; 0; 0 |
+| After | 0; 0; 0; 0; 14; 0 | 2.08 s | 0; 0; 2; 0; 0; 0 |
+
+Closing admission at 25 ms did not help: two runs of three were late, against one of three.
+
+An overfull worker also gave up all four of its cells in the same second. It now gives up one, and looks again (4fb574e5). A hub at home is exempt from rule 5, since its workers cannot see each other's moves, and its heirs are usually smaller.

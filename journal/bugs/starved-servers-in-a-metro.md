@@ -1,24 +1,26 @@
-# Servers that get half of their CPU make their cells late
+# Servers that lose much of their CPU make their cells late
 
-State: open
+State: partly fixed
 
 Found by: [the metro of 270 stations](../metro.md#all-270-stations)
 
-## How it shows
+## How it showed
 
 Waits passed 2 s 2,953 times in 240 s, and the longest took 10.3 s. No cell was late whose home kept four fifths of its CPU. Eight of the ten whose home lost over 60% were.
 
-## What is known of the cause
+[Large fleets](large-fleets-on-few-cores.md) and [full heirs](late-waits-among-full-heirs.md) had been late in the same way on shared machines, and are counted here.
 
-A server refuses new riders when it is short of CPU, but its host can take CPU away from riders who are already admitted. Three rules then make it worse, and [the run's record](../metro.md#the-late-waits-followed-the-hosts) has the evidence:
+## What caused it
 
-- Late standbys are dropped and listed again over and over.
-- A starved primary keeps its cell.
-- In a founding, a slow server tries to answer every cell at once.
+A host can take CPU away from riders who are already admitted. The server then went on taking three other cells' writes and checking their sessions, and kept its own cell.
 
-No fix has been tried.
+## The fix, and what is left
 
-## The test
+Such a server now [sheds that work, and then its cell](../shedding.md). The next run of the metro had ten late waits of this kind, of up to 2.09 s, though on other hosts.
 
-The first in `tests/sim/test_starved_servers.py` is expected to fail. A primary with 120 riders becomes a hundred times slower, beside sound standbys. On four seeds it kept its cell, and the longest waits were 5.0 to 5.3 s.
-Left at its speed, it gives 0.78 s. That slowdown stands in for a full cell on half a core, and is no model of the hosts. The test shows only the second rule.
+A primary that loses about four fifths of its CPU at once still makes riders wait up to 3.2 s. It takes two late ticks to tell that from one pause, and the move then adds about a second.
+A fleet in which every server is short has nowhere to shed to.
+
+## The tests
+
+`tests/sim/test_shedding.py` has one for each rule but the last, and the first in `tests/sim/test_starved_servers.py` now passes. The second is expected to fail, and shows the sudden loss.

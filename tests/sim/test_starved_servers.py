@@ -4,19 +4,39 @@ import pytest
 from simulated import events, running
 
 from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.world import ViolationError
 
 SOUND = Hardware(call_s=2e-6)
 STARVED_CALL_S = 2e-4
+LATE = pytest.RaisesExc(ViolationError, match="fair was broken")
 
 
-def starve(machine):
-    machine.process._call_s = STARVED_CALL_S
+def starve(machine, call_s=STARVED_CALL_S):
+    machine.process._call_s = call_s
 
 
 def test_riders_keep_their_turns_when_their_primary_is_starved_beside_sound_standbys():
     sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
     starve(sim.primary())
     sim.run_for(10)
+    sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=LATE, reason="starved-servers-in-a-metro.md")
+def test_they_do_so_when_it_loses_still_more_at_once():
+    for call_s in 3e-4, 3.5e-4, 4e-4, 4.5e-4:  # one that is slow enough falls silent, and is replaced in time
+        sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=2)
+        starve(sim.primary(), call_s)
+        sim.run_for(4.5)
+        sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=LATE, reason="hub-on-two-cores.md")
+def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them():
+    riders, hub = {"count": 60, "cells": 2, "reply_tokens": 3000}, {"server": 0, "cells": [0, 1]}
+    sim = running(riders, stations=[hub], fixed_ms=30, hardware=SOUND, for_s=2)
+    starve(sim.machines["s0"])
+    sim.run_for(6)
     sim.conclude()
 
 
