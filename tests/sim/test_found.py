@@ -90,8 +90,12 @@ def test_a_deposed_primary_cannot_write_a_damaged_record_again(damage):
     sim.run_until(lambda: sim.whole() and set(sim.record(0).names) == {"s0", "s1", "s2"}, 5, "s1 to be back")
     sim.faults.cut([path for name in ("s1", "s2", "s3", "s4") for path in (("s0", name), (name, "s0"))])
     reconnect = sim.faults.cut_from_records(old)
-    sim.run_for(6)
+    reach_s5 = sim.faults.cut([("s0", "s5"), ("s5", "s0")])  # or its swap that lists s5 could land before the takeover
+    sim.run_for(1.5)
+    reach_s5()
+    sim.run_for(4.5)
     assert set(sim.record(0).names) == {"s1", "s2", "s3"}
+    assert old.node.cells[0].service.primary.in_sync.followers["s5"].confirming
     assert old.status(0).role == "primary"
     epoch = sim.record(0).epoch
     sim.faults.cut_from_records(sim.primary())
