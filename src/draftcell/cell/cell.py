@@ -88,7 +88,8 @@ class Cell:
             self._listen_at = now + LATE_S
             self.relay.report_strays(now)
             if service is not None:
-                self._relayed.missed(service.reach.stranded(now), service.primary.membership.record.heirs)
+                phones = service.reach.stranded(service.scheduler.seats.by_phone.values(), now)
+                self._relayed.missed(phones, service.primary.membership.record.heirs)
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
         standing = (self.replica.record, self.serving, self._notice)
@@ -273,14 +274,17 @@ class Cell:
             reached = reach.answering(self.connections, prepare.phones, now)
             loop = self._resources.loop
             doubted = prepare.slower or loop.runner.slow or self.condition().lacks(len(self.connections))
-            if doubted or loop.runner.unproven:
+            if prepare.planned and (doubted or loop.runner.unproven):
                 loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
-            pace, queue = self._resources.prefill.pace, self._resources.prefill.queue
-            queue.moving_until, queue.moving_phones = now + ABSENT_S, len(prepare.phones)
+            waiting_for = self._lacking() if prepare.planned else ""
+            pace = self._resources.prefill.pace
+            if prepare.planned:
+                queue = self._resources.prefill.queue
+                queue.moving_until, queue.moving_phones = now + ABSENT_S, len(prepare.phones)
             if prepare.brief:
                 pace.be_brief(now)
             times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s()
-            answer = reached, self._lacking(), *times_s
+            answer = reached, waiting_for, *times_s
             self.context.send(sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, *answer))
 
     def _lacking(self) -> str:

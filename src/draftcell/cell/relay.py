@@ -25,6 +25,7 @@ from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol import peer
 from draftcell.protocol.access import Grant
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import FromRelay, Member, ToRelay
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S, ANSWER_S
@@ -80,7 +81,7 @@ class Relay:
         self._numbers: dict[PhoneConnection, int] = {}
         self._connections: dict[int, PhoneConnection] = {}
         self._passed: Counter[int] = Counter()  # messages to the phone, by link
-        self._strays: dict[PhoneConnection, float] = {}  # links that ask for no relay, since they were last reported
+        self._strays: dict[PhoneConnection, float] = {}  # new links of phones that ask for no relay, and when they came
         self._bridges: set[PhoneConnection] = set()
         self._handed_over_at = -inf
 
@@ -89,11 +90,10 @@ class Relay:
             self._strays[connection] = now
 
     def report_strays(self, now: float) -> None:
-        """Each has had time to dial the primary too. It is reported again and again, since it may lose that link."""
-        self._strays = {link: at for link, at in self._strays.items() if link.host}
+        """Each has had time to dial the primary too. It is reported for as long as a resume may take."""
+        self._strays = {link: at for link, at in self._strays.items() if now < at + PROMISED_RESUME_S and link.host}
         for link, at in self._strays.items():
             if now > at + STRANDED_S and link not in self._numbers:
-                self._strays[link] = now
                 self._tell(NO_LINK, Event.STRAY, link.phone.encode())
 
     def handed_over(self, now: float) -> None:

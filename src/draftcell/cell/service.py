@@ -38,7 +38,7 @@ from draftcell.pool.forecast import STEPS, slots
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
-from draftcell.protocol.limits import PROMISED_RESUME_S
+from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
@@ -51,6 +51,7 @@ if TYPE_CHECKING:
     from draftcell.guess.merger import Corpus
 
 GOODPUT_WINDOW_S = 5
+ASKING_BYTES_S = 5000  # the most that a phone with no seat is counted on to have
 PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 
 
@@ -137,6 +138,7 @@ class Service:
         self.primary = primary
         self._context = context
         self._resources = resources
+        self._links = links
         self._began_at = clock.time()
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
@@ -160,7 +162,7 @@ class Service:
         self.engines = engines.Engines(placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
         self.session_manager.board.tell_helpers = self._foretell
-        self.reach = Reach(links, self._seated, clock.time())
+        self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard, self._checkers)
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])
@@ -229,7 +231,7 @@ class Service:
     def consider_handover(self, now: float, own: Condition, relayed: bool, bridged: Container[str]) -> None:
         """`bridged` phones are relayed only until they have dialled, which is no reason to move."""
         if not self.session_manager.open:
-            self.reach.heard_at = now  # phones have no reason to speak to a primary that is not serving
+            self.reach.reset(now)
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         cell, asked_at = self._resources.leaving
         second = cell != self._context.cell and now < asked_at + ANSWER_S
@@ -263,7 +265,9 @@ class Service:
             reason = "its process keeps stalling"
         cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
-        sessions, stopping, pooled = self.scheduler.running, self._resources.stopping, self._resources.fleet.lend
+        phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
+        unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
+        sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
         cpu = swamped, cost.cpu.turns_s * (reason == SWAMPED)
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, *cpu)
@@ -290,6 +294,21 @@ class Service:
 
     def _seated(self) -> Iterable[Seat]:
         return (seat for seat in self.scheduler.seats.by_phone.values() if seat.interrupted or seat.connection)
+
+    def _drafting_s(self, phone: str) -> float | None:
+        """How long a padded draft may keep it silent, if it is owed tokens."""
+        if (seat := self.scheduler.seats.by_phone.get(phone)) is None or not (seat.running or seat.interrupted):
+            return None
+        controller = self.scheduler.controller
+        on_floor_s = controller.excused_s(seat.number) if controller.uplink.padded else 0.0
+        return on_floor_s * FLOOR_SHARE / (self.shares.shares.get(phone) or FLOOR_SHARE)
+
+    def _asking_s(self) -> float:
+        """How long the median recent prompt takes to upload on a perfect channel. 0 if there is none."""
+        table = self._context.copy.table
+        sizes = [len(session.head.request.prompt.encode()) for session in table.recent(int(SEAT_KEPT_S))]
+        share_bytes_s = self.scheduler.controller.uplink.bytes_s / max(len(self._links), 1)
+        return median(sizes or [0]) / min(share_bytes_s, ASKING_BYTES_S)
 
     def _next_batch_at(self) -> float:
         """When a batch should next be saved, for a cell that is busy enough to be in each."""

@@ -88,8 +88,12 @@ class Handover:
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
         for successor in fit:
-            if rule.should_move(plight, successor.condition, now < self._cool_at):
-                if rule.lagging(plight, successor.condition):
+            if plight.unreached:
+                self._poll(successor, planned=False)
+            if rule.should_move(plight, successor.condition, reached := successor.reached(now), now < self._cool_at):
+                if plight.unreached and reached:
+                    self._ask(successor, UNREACHED, 0.0, now)
+                elif rule.lagging(plight, successor.condition):
                     self._ask(_warm(successor, fit, plight), plight.reason, plight.lag_s, now)
                 else:
                     self._ask(successor, OVERFULL, 0.0, now)
@@ -169,9 +173,7 @@ class Handover:
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
         # Whatever holds the move, since a slow verifier is then measured again.
-        step = self._context.cell, self._primary.epoch, successor.follower.sync
-        slower = self._thinning and MARGIN * successor.batch_s > load.batch_s
-        self._context.send(name, peer.Prepare(*step, self._reach.linked(), True, self._brief, slower))
+        self._poll(successor, planned=True, slower=self._thinning and MARGIN * successor.batch_s > load.batch_s)
         patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
         cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
@@ -180,6 +182,11 @@ class Handover:
         if patient and not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
+
+    def _poll(self, successor: Successor, planned: bool, slower: bool = False) -> None:
+        step = self._context.cell, self._primary.epoch, successor.follower.sync
+        phones = self._reach.linked() if planned else list(self._reach.sample)
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self._brief, slower))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at

@@ -3,22 +3,27 @@
 An open link proves nothing, since a cut or a frozen shaper closes none. So a server pings a few phones that it has not
 heard lately. Every WebSocket client answers a ping, on a spare link too, so a standby can put the same question.
 
-A pong queues behind whatever its phone is uploading, so silence earns a phone only a relay, which does no harm.
+A pong queues behind whatever its phone is uploading, but not on a spare link. So each phone is given the time that its
+draft or its next request may take. That is a guess, and moves a cell only for phones that do not ask for relays.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from heapq import nsmallest
+from itertools import islice
 from math import inf
 from zlib import crc32
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol.limits import PROMISED_WAIT_S
-from draftcell.replication.timing import ABSENT_S, ANSWER_S
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S
 
 SAMPLE_PHONES = 9
 PLANNED_PHONES = 63  # so that a minority with no spare links is next to never most of them
 STRANDED_S = 2.0  # after a ping, by when a phone is about to give up its own link to the primary
+UPLOAD_WITHIN_S = 6.0  # for a padded draft
+WEAKEST_CHANNEL = 0.05
+CROWD_CHANNEL = 0.35  # some phone in a crowd has at least this
 
 Links = Mapping[str, Sequence[PhoneConnection]]
 
@@ -41,12 +46,30 @@ def answering(links: Links, phones: Sequence[str], now: float) -> bool:
 
 
 class Reach:
-    """A primary's side."""
+    """A primary's side. Owns a sample of its phones, and since when each has been silent."""
 
-    def __init__(self, links: Links, seated: Callable[[], Iterable[Seat]], now: float) -> None:
+    def __init__(
+        self,
+        links: Links,
+        seated: Callable[[], Iterable[Seat]],
+        drafting_s: Callable[[str], float | None],
+        asking_s: Callable[[], float],
+        now: float,
+    ) -> None:
+        """Two say how long uploads take: a phone's draft, if it is owed tokens, and a usual request at best."""
+        self.sample: dict[str, float] = {}
         self.heard_at = now  # from any phone
         self._links = links
         self._seated = seated
+        self._looked_at = self._most_heard_at = now  # the last call of `cut_off`, and the last that said no
+        self._drafting_s = drafting_s
+        self._asking_s = asking_s
+        self._request_s = (-inf, 0.0)  # when `asking_s` last gave an answer, and the answer
+        self._all_here_at = now  # or when a phone was last heard, while a standby has more of them
+
+    def reset(self, now: float) -> None:
+        """Phones have no reason to speak to a primary that is not serving."""
+        self.heard_at, self.sample = now, {}
 
     def linked(self) -> list[str]:
         """A sample for a planned move, which cannot lose the others, such as riders who left and still have seats.
@@ -56,21 +79,40 @@ class Reach:
         """
         seats, links = list(self._seated()), self._links
         begun = [seat.phone for seat in seats if seat.phone in links and (seat.state is not STARTING or seat.sent)]
-        phones = (phone for phone in begun or [seat.phone for seat in seats] or links if phone in links)
+        phones = (phone for phone in begun or [seat.phone for seat in seats] or self.sample if phone in links)
         return nsmallest(PLANNED_PHONES, phones, key=lambda phone: crc32(phone.encode()))
 
-    def stranded(self, now: float) -> list[str]:
-        """The phones that are owed tokens, ask for no relay, have none, and do not answer.
+    def cut_off(self, now: float, phones_there: int) -> bool:
+        """The phones may only have gone, which a standby's pings will show. One has links to `phones_there`."""
+        links, phones = self._links, [seat.phone for seat in islice(self._seated(), SAMPLE_PHONES)]
+        quiet_s = ANSWER_S if phones else PROMISED_WAIT_S
+        heard = listen(links, phones or islice(links, SAMPLE_PHONES), now - quiet_s)
+        self.sample = {phone: max(at, self.sample.get(phone, now)) for phone, at in heard.items()}
+        self._looked_at, self.heard_at = now, max([self.heard_at, *heard.values()])
+        self._all_here_at = now if phones_there <= len(links) else max(self._all_here_at, self.heard_at)
+        if self._lost("", self._all_here_at + 2 * PROMISED_WAIT_S, now):  # they would have dialled this server too
+            return True
+        lost = [phone for phone, at in self.sample.items() if self._lost(phone, at + quiet_s + FRESH_S, now)]
+        unasking = sum(not any(link.relays for link in links.get(phone, ())) for phone in lost)
+        relayed = sum(any(link.relayed for link in links.get(phone, ())) for phone in lost)
+        if not (most := unasking > 0 and 2 * (unasking + relayed) > len(heard)):
+            self._most_heard_at = now
+        return most
 
-        In a cell where nobody speaks, a few idle phones stand for all.
+    def stranded(self, seats: Iterable[Seat], now: float) -> list[str]:
+        """The phones that are owed tokens, ask for no relay, have none, and do not answer. It pings the quiet ones.
+
+        If most are, moving the cell is given a moment first.
         """
-        seats = (seat for seat in self._seated() if seat.connection is None or not seat.connection.relays)
-        owed = [s.phone for s in seats if (s.running or s.interrupted) and self._silent(s.phone, now, s.lost_at)]
-        idle = (
-            [phone for phone in self._links if self._unasking(phone)] if now > self.heard_at + PROMISED_WAIT_S else []
-        )
-        unheard = [phone for phone in idle[:SAMPLE_PHONES] if self._silent(phone, now)]
-        return [*dict.fromkeys([*owed, *idle])] if 2 * len(unheard) > min(len(idle), SAMPLE_PHONES) else owed
+        phones = []
+        for seat in [seat for seat in seats if seat.connection is None or not seat.connection.relays]:
+            own = self._links.get(seat.phone, ())
+            if (seat.running or seat.interrupted) and not any(link.relays for link in own):
+                listen(self._links, [seat.phone], now - ABSENT_S)
+                since = (link.pinged_at if link.pinged_at > link.heard_at else inf for link in own)
+                if now > max(since, default=seat.lost_at or inf) + STRANDED_S:
+                    phones.append(seat.phone)
+        return [] if 0 < self._looked_at - self._most_heard_at < ABSENT_S else phones
 
     def _lost(self, phone: str, due_at: float, now: float) -> bool:
         """No upload explains its silence. A few phones may all be in the middle of slow ones, but a crowd never is."""

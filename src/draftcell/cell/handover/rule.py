@@ -52,6 +52,7 @@ class Plight(NamedTuple):
     lag_s: float = 0.0  # that, or all the time lately in which the process was not run
     reason: str = ""
     load: Load = Load()
+    unreached: bool = False  # most phones are silent, and cannot ask for a relay
     relays: Sequence[str] = ()  # a standby for each reply that goes through one
     stopping: bool = False  # a drain has had its last call
     pooled: bool = False  # other verifiers may take its turns
@@ -91,8 +92,13 @@ def relieves(own: Plight, successor: Condition) -> bool:
     return not busy and own.lag_s > 2 * successor.lag_s and successor.turns_s >= QUICKER * own.turns_s
 
 
-def should_move(own: Plight, successor: Condition, cooling: bool) -> bool:
-    """A primary that has stopped altogether is worse than a crowded successor, and than one more futile move."""
+def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:
+    """`reached` says that the silent phones answer the successor.
+
+    A primary that has stopped altogether is worse than a crowded successor, and than one more futile move.
+    """
+    if own.unreached and reached and not cooling:
+        return True
     stopped, roomy = own.delay_s > TOO_LONG_S, not (cooling or successor.lacks(own.sessions))
     return (roomy and overfull(own) and successor.willing) or ((stopped or roomy) and lagging(own, successor))
 

@@ -13,7 +13,7 @@ from draftcell.protocol.peer import Condition, Prepared
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ABSENT_S
+from draftcell.replication.timing import ABSENT_S, LATE_S
 
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
 GAPS_KEPT = 30
@@ -36,7 +36,8 @@ class Successor:
     round_s: float = 0.0  # of the turns that it gives already
     answered_at: float = -inf
     waiting_for: str = ""
-    reached: bool = False  # by most phones
+    reached_from: float = inf  # since when its answers have kept saying that the phones reach it
+    missed_from: float = inf  # since when it has been asked about phones that the primary does not hear
     passed_over_at: float = -inf
 
     @property
@@ -56,11 +57,19 @@ class Successor:
             running_s = min(max(running_s, batch_s), (1 + TOP_UP_PART) * (batch_s - spared_s))
         return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s)
 
+    def reached(self, now: float) -> bool:
+        """The silent phones have answered it for a while, so they are not just coming back to every server together.
+
+        What it said earlier, for a planned move, was about the others.
+        """
+        since = max(self.reached_from, self.missed_from + self.round_trip_s)
+        return now - self.answered_at < ABSENT_S and self.answered_at - since >= LATE_S
+
     def unready(self, sessions: int, now: float) -> str:
         """What it still lacks for a planned handover, if anything."""
         if now - self.answered_at > ABSENT_S:
             return f"{self.name} has not said that it is ready"
-        if sessions and (not self.reached or 2 * self.condition.phones < sessions):
+        if sessions and (self.reached_from == inf or 2 * self.condition.phones < sessions):
             return f"most phones do not reach {self.name}"
         return self.waiting_for and f"{self.name} is not ready: {self.waiting_for}"
 
@@ -84,6 +93,7 @@ class Successors:
                 continue
             self.listed.append(each := before.get(member.name) or Successor(follower, said, now, (0, now)))
             each.follower, each.condition, each.round_trip_s = follower, said, self._context.round_trip_s(member.name)
+            each.missed_from = min(each.missed_from, now) if plight.unreached else inf
             if said.phones + phones > each.most_links[0]:
                 each.most_links = said.phones + phones, now
             patience_s = STRAGGLERS_S + (0 if said.phones else PROMISED_RESUME_S)
@@ -99,5 +109,7 @@ class Successors:
     def prepared(self, name: str, answer: Prepared, now: float) -> None:
         for each in self.listed:
             if (name, answer.epoch, answer.sync) == (each.name, self._primary.epoch, each.follower.sync):
-                each.answered_at, each.reached, each.waiting_for = now, answer.reached, answer.waiting_for
+                since = each.reached_from if now - each.answered_at < ABSENT_S else inf
+                each.reached_from = min(since, now) if answer.reached else inf
+                each.answered_at, each.waiting_for = now, answer.waiting_for
                 each.batch_s, each.running_s, each.round_s = answer.batch_s, answer.running_s, answer.round_s
