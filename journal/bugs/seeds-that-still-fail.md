@@ -6,7 +6,7 @@ Found by: `chaos`
 
 ## What is still open
 
-All of it is lateness, and nearly all is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.
+None of it harms text, and most is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
@@ -16,6 +16,10 @@ All of it is lateness, and nearly all is on hubs whose cache holds a few texts, 
 | 65000075 `hub` at 1ecfdc04 | No phone of one cell got a token | 30 phones shared caches of 4,000 tokens, and that cell's texts needed 1,400. A worker keeps room for the longest text that it has refused, but other workers' shorter texts take that room before enough has come free. |
 | 60003828 `notices` at 1471d05a, 60004146 `notices` at ce578370 | Resumes of 9.1 and 5.3 s | In the first, two cells failed over to two workers of one heir. Shares follow sessions, so the cell with 2 of 14 had little time for its long texts. The second was not traced. |
 | 60003138 `hub` at 738804b7; 60003814 `notices` and 60003914 `models` at ce578370 | Waits of 2.04, 4.0 and 2.3 s | Not traced |
+| 60005137 `models`, 60005158 `hub` and 60005160 `slow_disks`, of 240 seeds at 63489009 | No share for 2.5 s; a refusal after an admission; a wait of 2.05 s | The first was during a takeover. None was traced. |
+
+Single fleets were run with the stricter judges of 1ecfdc04, and none had an alarm about text. Not every seed has each fleet. At that commit, 500 seeds of `hub` from 65000000 gave the two failures above, and none failed of 600 of `notices` from 65000000 or of `wavering` from 66000000.
+At 98c37617, none failed of 130 of `first` from 67000000 or 250 of `sited` from 68000000.
 
 ## The sweep from 60002280
 
