@@ -361,3 +361,20 @@ def test_a_short_copy_does_not_outlast_a_doubt_whose_primary_dies(moment, two_li
     power_cut(sim)
     late or start()
     assert_gone_after_the_doubt(sim)
+
+
+def test_a_longer_retention_that_comes_just_as_the_doubt_ends_lets_no_short_copy_be_served():
+    sim, start = put_back_without_its_note(two_lines=True)
+    sim.run_until(sim.serving, 8, "the cell to be served in doubt")
+    sim.run_for(1)
+    probe, (leader, *standbys) = Probe(sim), sim.members()
+    start()
+    sim.run_until(lambda: not leader.node.cells[0].replica.role.doubt.missing, 5, "the doubt to end", step_s=0.0001)
+    wakes = list(map(sim.faults.pause, standbys))
+    leader.node.reload(replace(sim.fleet, retention_s=900))
+    sim.run_for(0.15)
+    probe.resume(LONG, 0)
+    for wake in wakes:
+        wake()
+    assert isinstance(probe.wait_for(wire.Admit | wire.Error), wire.Error)
+    assert_gone_after_the_doubt(sim)

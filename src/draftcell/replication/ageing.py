@@ -92,6 +92,7 @@ class Ageing:
             if self._table.line == line and self._retention_s <= retention_s:
                 self._take(closed)
             self.closing = False
+            self._primary.doubt.drop_short()  # like `close_others`, before any request can be answered
             self.close_others()
 
         self.closing, line, retention_s = True, self._table.line, self._retention_s
