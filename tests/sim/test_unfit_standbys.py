@@ -30,15 +30,37 @@ def test_a_spare_recovers_a_cell_whose_record_names_only_a_dead_server_and_a_ful
     sim.faults.inject("full_disk", sim.machines["s3"])
     for start in starts:
         start()
-    sim.run_for(10)
+    sim.run_for(4)
     assert len(flowing(sim, 0.9)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="standbys-that-cannot-reach-the-store.md")
-def test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store():
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store(fault):
     sim = running(2, servers=5, for_s=3)
-    for standby in sim.members()[1:]:
-        sim.faults.inject("cut_from_records", standby)
+    repairs = [sim.faults.inject("cut_from_records", standby) for standby in sim.members()[1:]]
+    repairs.append(sim.faults.inject(fault))
+    sim.run_for(4)
+    assert len(flowing(sim, 0.9)) == 2
+    for repair in repairs:
+        repair()
+    sim.conclude()
+
+
+def test_a_standby_that_has_lost_the_store_and_a_living_primary_leaves_the_spares_at_rest():
+    sim = running(2, servers=5, for_s=3)
+    epoch, spare = sim.record(0).epoch, sim.machines["s4"]
+    sim.faults.inject("cut_from_records", sim.machines["s1"])
+    sim.faults.inject("cut_from_records")
+    sim.faults.cut([("s0", "s1")])
+    sim.run_for(6)
+    assert spare.node.cells[0].calm(spare.process.time())
+    assert len(flowing(sim)) == 2 and sim.record(0).epoch == epoch
+
+
+def test_a_standby_that_can_take_over_goes_before_the_spares_that_another_has_called():
+    sim = running(2, servers=5, for_s=3)
+    sim.faults.inject("cut_from_records", sim.machines["s1"])
+    sim.run_for(5)
     sim.faults.inject("kill")
-    sim.run_for(8)
-    assert flowing(sim)
+    sim.run_for(4)
+    assert (sim.primary().name, sim.record(0).unmerged) == ("s2", ())

@@ -366,6 +366,7 @@ class PreVote(Message, tag="Canvass"):
     poll: int
     founding: bool = False  # to a server that is no candidate, which answers without taking the cell on
     retention_s: Count = 0  # for which the sender keeps its copy of a cell that has left its fleet file
+    unable: bool = False  # the sender cannot take the cell, so spares should run an election too
 
 
 class Witness(Message):

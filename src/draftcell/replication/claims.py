@@ -95,6 +95,11 @@ class Poll:
         return [*self.silent(self.holders), *self.outsiders]
 
     @property
+    def writing(self) -> set[Member]:
+        """A server whose disk has stalled counts only as a copy to merge."""
+        return {member for member, witness in self.answers.items() if not witness.condition.stalled}
+
+    @property
     def site(self) -> tuple[str, ...]:
         """For a founding or a recovery. There is none once an operator has declared both of its machines off."""
         site = (self.record and self.record.site) or self.cell_site
@@ -155,10 +160,9 @@ def decide(poll: Poll) -> Claim | str:
     if poll.stored is None and poll.gone is None:
         return "the cell record is missing; run `draftcell recover`"
     # A primary that stood aside for its disk would take the cell back before any restarted server could recover it.
-    aside = poll.me == record.primary and poll.answers[poll.me].condition.stalled
+    aside = poll.me == record.primary and poll.me not in poll.writing
     counted_on = poll.unheard if record.unmerged else poll.silent(record.holders)
-    relieved = _stalled_on_site(poll, record) and not poll.silent(list(record.site))  # only a census admits the other
-    off_site = record.site and poll.request is None and (relieved or poll.answers.keys().isdisjoint(record.on_site))
+    off_site = record.site and poll.request is None and poll.writing.isdisjoint(record.on_site)
     unbacked = record.skips and record.backers == (poll.me,) and poll.awaited == [record.primary.name]
     aside |= unbacked and poll.request is None  # no takeover can do without that primary, but a recovery can
     if poll.listed and not (aside or off_site) and not set(counted_on) & (poll.gone or set()):
@@ -187,11 +191,6 @@ def on_site(poll: Poll) -> Claim | None:
 
 def lacking(names: list[str]) -> str:
     return f"the copy of {' and '.join(names)}; {WAY_ON.format(' '.join(names))}"
-
-
-def _stalled_on_site(poll: Poll, record: Record) -> bool:
-    """No listed process of the site has said that it can take a write."""
-    return all(poll.answers[member].condition.stalled for member in record.on_site if member in poll.answers)
 
 
 def _found(poll: Poll) -> Claim | str:
@@ -238,8 +237,6 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
         return f"no other server confirms that {record.primary.name} is lost"
     if record.site and poll.me not in record.on_site and not any(poll.answers[m].lost for m in heard_on_site):
         return f"{heard_on_site[0].name} still hears {record.primary.name}"
-    if (unheard := poll.silent(list(record.site))) and _stalled_on_site(poll, record) and poll.waited_s < ANSWER_S:
-        return f"the site's disk has stalled, and {unheard[0]} may be back"
     # Where acks may have skipped this server, it could do nothing without another that the record names.
     named = [member.name for member in (record.primary, *record.backers) if member != poll.me]
     if record.skips and not set(witnesses) & set(named):
@@ -273,6 +270,8 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
     if len(poll.answers) < 2:
         return "recovery needs a second server"
+    if poll.site and not any(member.name in poll.site for member in poll.writing):
+        return f"every write needs {' or '.join(poll.site)}, and each is away or has a stalled disk"
     order = [*record.names, *sorted(member.name for member in poll.answers)]
 
     def rank(member: Member) -> tuple[int, ...]:
@@ -285,15 +284,12 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         loath = disk.condition.draining, not running, member.name in poll.tardy
         return *unfit, *loath, away, disk.condition.cells, order.index(member.name)
 
-    best, stalled = min(poll.answers, key=rank), poll.answers[poll.me].condition.stalled
-    patience_s = FRESH_S * (2 if stalled else 1)
+    best, patience_s = min(poll.answers, key=rank), FRESH_S * (1 if poll.me in poll.writing else 2)
     if best != poll.me and poll.request is None and poll.all_heard_s < patience_s:
         return f"{best.name} is better placed to recover the cell"
     if poll.me.name != poll.candidates[0] and poll.request is None and poll.all_heard_s < HEARTBEAT_S:
         return "servers take their own cells first"
-    # One with a stalled disk will stand aside, and only those that its record names can then take its place.
-    named = dict.fromkeys([*record.holders, *[best.name] * stalled])
-    others = [name for name in named if name != poll.me.name] or [
+    others = [name for name in record.holders if name != poll.me.name] or [
         member.name for member in poll.answers if member != poll.me
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)

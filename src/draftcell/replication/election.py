@@ -43,7 +43,7 @@ class Election:
         self._watched: dict[int, tuple[int, float]] = {}  # by line: the first clock that its primary told, and when
         self._log_at: dict[str, float] = {}  # by reason
         self._enquiry = Enquiry(context)
-        self._asked_disk_at = -inf
+        self._asked_disk_at = self._summoned_at = self._summon_at = -inf
         self._site_lost_at = inf  # since when neither this server nor its site disk has heard a primary
         self._current = False  # `stored` is from the latest read
         self._busy = False
@@ -55,6 +55,8 @@ class Election:
         if self._context.site[:1] == (self._context.me.name,) and (claim := self._on_site(now)):
             self._won(claim)
             return
+        if self.spare_since is None and now >= self._summon_at:
+            self._summon(now)
         if self._busy:
             return
         if now >= self._poll_at:
@@ -82,6 +84,12 @@ class Election:
     def poll_by(self, when: float) -> None:
         self._poll_at = min(self._poll_at, when)
 
+    def asked(self, question: PreVote, now: float) -> None:
+        """By another election, which waits for this spare if a late swap has listed it."""
+        if question.unable and not self._context.emptied():
+            self._summoned_at = now
+        self.poll_by(now if self._summoned_at == now and self.spare_since and self._current else now + ANSWER_S)
+
     def read_along(self, now: float) -> None:
         if self.spare_since is not None and self._current and self._poll_at < now + GIVE_UP_S:
             self._poll_at = now
@@ -94,6 +102,15 @@ class Election:
             self._answers[sender.name] = (witness.poll / 1000, sender, witness)
             self._took_s[sender.name] = now - witness.poll / 1000
             self._decide(now)
+
+    def _summon(self, now: float) -> None:
+        """Only listed servers run an election, so one that lacks its disk or the store calls on the spares."""
+        context, self._summon_at = self._context, now + LATE_S
+        if context.stored.failure or context.condition().stalled:
+            poll = self._poll(now)
+            if context.me.name in electors(poll.stored, poll.record) and all(w.lost for w in poll.answers.values()):
+                for name in (name for name in context.candidates if name != context.me.name):
+                    context.send(name, PreVote(context.cell, int(now * 1000), unable=True))
 
     def _on_site(self, now: float) -> Claim | None:
         """A claim through the store may leave no doubt, so it is given a moment, and two if any could be made."""
@@ -121,7 +138,7 @@ class Election:
         names = electors(record, newest)
         if newest is None or not newest.heirs:  # it may list only a site disk, which never claims
             names += context.candidates[: context.standbys + 1]
-        if context.me.name not in names and context.gone is None:
+        if context.me.name not in names and context.gone is None and now > self._summoned_at + ABSENT_S:
             self.spare_since = self.spare_since or now
             self.waiting_for, self.awaited = "", []
             self._poll_at = now + PROMISED_RESUME_S

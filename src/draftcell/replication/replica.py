@@ -16,7 +16,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
-from draftcell.replication.timing import ABSENT_S, ANSWER_S
+from draftcell.replication.timing import ABSENT_S
 
 Leading = peer.Lead | peer.Write
 
@@ -119,9 +119,8 @@ class Replica:
         elif isinstance(message, peer.PreVote):
             dismisses = isinstance(role, Primary) and not role.may_count_on(sender.name)
             self.context.send(sender.name, replace(self._testify(message.poll), dismisses=dismisses))
-            # If a late swap has listed this spare, the sender's election waits for it. Roll calls and probes do not.
-            if self.election is not None and message.poll > 0:
-                self.election.poll_by(self.context.clock.time() + ANSWER_S)
+            if self.election is not None and message.poll > 0:  # so it is no roll call or probe
+                self.election.asked(message, self.context.clock.time())
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.witnessed(sender, message)
         elif isinstance(message, Witness) and self.election is not None:
