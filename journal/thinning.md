@@ -12,7 +12,7 @@ That limit follows the turns that a process gives. A late process gives fewer on
 A cell that is over a limit admits one rider for every two who leave (`engine/limits.py`, cdcd70e2). Its load still only falls, so those who are admitted are no worse off than they were.
 
 - **For seats,** whether by turns, CPU, the uplink or the floor, that holds at once. It never goes beyond the turns that the verifier could give within the promise.
-- **For the forecast of a failover** it holds after 10 s, and for texts of up to twice the usual length. A narrow pool touches that limit all day, and a reply that ends there was mostly warm, so it frees less than a newcomer takes.
+- **For the forecast of a failover** it holds [after 5 s](#sooner-after-a-hubs-loss), and for texts of up to twice the usual length. A narrow pool touches that limit all day, and a reply that ends there was mostly warm, so it frees less than a newcomer takes.
 - **A cache with no room** still refuses everybody, since nothing else would be safe.
 
 Each refusal now names its limit, to the phone, in `status`, in a metric and in the bench's report. A cell that has refused everybody for 5 s says so once in the log.
@@ -23,6 +23,21 @@ Each refusal now names its limit, to the phone, in `status`, in a metric and in 
 | A neighbour's failover leaves no time, over 17 s | 19 before | 0 | Between a quarter and three fifths |
 
 The next run of the metro had no dark cell, and 10 refusals in all. With so few, it cannot have tested the rule far.
+
+## Sooner after a hub's loss
+
+The rule first began after 10 s, when those who wait are refused. So in `hub-lost` every cell of the heir gave no new request a token for 10 s, and a cell counts as dark at 15 s.
+The heir's own loss does not fit until the hub is back, so that wait won little. The rule now begins after 5 s, by when any failover is over. Refusals still begin after 10 s.
+
+These are simulated runs at a tenth of the size, with the longest such time in any of the heir's six cells.
+
+| It begins after | Longest time | Slowest resume | Runs |
+| --- | --- | --- | --- |
+| 10 s | 10.3 s | 2.94 s | 1 |
+| **5 s** | 5.3 to 5.4 s | 2.83 to 3.34 s | 5 |
+| 3 s | 5.5 s, and under 4.3 s in five cells | 3.18 s | 1 |
+
+With 3 s, new prompts could be admitted while replies were still resuming. The three small cells had gaps of up to 11.4 s between first tokens, but with 9 to 30 riders they often had nobody waiting, which this measure does not see.
 
 ## Winning the reserve back
 

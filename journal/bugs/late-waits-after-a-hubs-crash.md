@@ -19,8 +19,11 @@ In [a second run](../metro.md#the-second-run) no wait was late. But one heir adm
 An overfull cell now admits one rider for every two who leave, and no cell was dark in [the third run](../metro.md#the-third-run) or with [270 stations](../metro.md#all-270-stations). The third had 440 waits of up to 2.49 s, on heirs whose hosts withheld 30% of their CPU.
 A server that must inherit two cells, for want of others, was still late in the simulator, with resumes of 5.5 to 7.2 s, and [on one real core](../cpu-in-admission.md#an-heir-that-is-short-of-cpu).
 Heirs are now [kept apart and out of each other's cells](../heirs-under-load.md). With every server nearly out of CPU, the simulator still gave a wait of 2.04 s and a resume of 5.1 s.
-In the simulated `hub-lost`, the heir's own cells [still admit nobody for up to 10.5 s](small-cell-is-shut-beside-a-failure.md#the-fix).
+In the simulated `hub-lost`, the heir's cells admitted nobody for up to 10.5 s. That is [now 5.4 s](../thinning.md#sooner-after-a-hubs-loss).
+
+What is left is that a hub admits by its own cores, and never asks whether its heirs have the CPU for two of its cells each. Such an heir makes the resumes that it has no turns for wait.
+With two cells of 100 riders, the last resumed after 1.8 s at 20 µs a call, 2.7 s at 30 µs and 6.9 s at 40 µs. A real core takes about 2 µs, so that last case stands for some 4,000 riders on one.
 
 ## The tests
 
-`test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` in `tests/sim/test_hub.py`. No test shows what is left.
+`test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` in `tests/sim/test_hub.py`. What is left is `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` there, which is expected to fail.

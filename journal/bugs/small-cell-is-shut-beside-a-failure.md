@@ -28,7 +28,7 @@ These are the longest times for which somebody waited while no new request in th
 | 1/16, 82 | 3.5, 2.4 and 6.4 s | 3.5, 2.4 and 2.7 s | 2.94 s |
 | 1/8, 81 | 4.1, 9.0 and 8.5 s | 4.4, 5.0 and 1.9 s | 3.02 s |
 
-The heir's own cells are still shut for up to 10.5 s, since their failovers do not fit. A cell whose riders leave more than 5 s apart now sheds no load for its neighbour.
+The heir's own cells were still shut for up to 10.5 s, since their failovers do not fit, and [now are for about 5 s](../thinning.md#sooner-after-a-hubs-loss). A cell whose riders leave more than 5 s apart now sheds no load for its neighbour.
 
 A first try also waived the cell's own failover, which cut most of the heir's spells to about 5 s. It was dropped, since it spent the time that resumes are promised, and counted from when the forecast last fitted, which left some small cells shut.
 

@@ -131,3 +131,11 @@ def test_a_hub_whose_verifier_hangs_as_it_starts_still_gives_its_copies_to_a_rec
 def test_an_idle_worker_counts_on_the_part_of_a_cell_that_waits_to_move_to_it_and_takes_nothing_yet():
     busy = Demand(sessions=10, wants=(0, 9000, 0))
     assert time_shares([busy, Demand(coming=30)]) == [1.0, 0.75]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late-waits-after-a-hubs-crash.md")
+def test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells():
+    stations = [{"server": 0, "cells": [0, 1, 2, 3], "verifier": {"max_batch": 128}}]
+    faults, verifier = [{"at_s": 5, "kind": "kill", "servers": [0], "for_s": 100}], {"max_batch": 64, "fixed_ms": 40}
+    scenario = hub([60] * 4, 12, verifier, {"reply_tokens": 1000}, stations=stations, faults=faults)
+    assert simulate(scenario, ControlSettings(), hardware=Hardware(cores=4, call_s=80e-6)).promises["resume"].held

@@ -8,6 +8,7 @@ from simulated import events, fleet, running
 from draftcell.engine.limits import Limit
 from draftcell.engine.prefill.budget import CacheBudget
 from draftcell.lab.sim.machine import Hardware
+from draftcell.pool.risks import Risk
 
 CACHED = {"max_batch": 16, "fixed_ms": 60, "prefill_token_ms": 0.1, "cache_tokens": 100_000}
 
@@ -81,3 +82,16 @@ def test_a_cell_that_its_neighbours_failover_has_no_time_for_admits_nobody_while
     monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
     sim.run_for(13)
     assert events(sim, "refuse") and not admitted(sim, 4)
+
+
+def test_a_cell_whose_own_failover_does_not_fit_is_shut_only_for_as_long_as_a_failover_takes(monkeypatch):
+    sim = fleet(CACHED, {"count": 40, "reply_tokens": [20, 200]})
+    sim.run_for(3)
+    monkeypatch.setattr(Risk, "prefill_s", 10.0)
+    sim.run_for(1)
+    since_s = sim.now_s
+    sim.run_for(3.5)
+    assert not admitted(sim, since_s)
+    sim.run_for(2.5)
+    assert 0 < admitted(sim, since_s) <= len(events(sim, "ask", since_s - 1)) / 2
+    sim.conclude()

@@ -66,7 +66,7 @@ class Guard:
         return not moving or self._ready(now)
 
     def shut(self, now: float, more: int = 0) -> bool:
-        """New sessions wait for the forecast to fit for as long as a seat is kept. After that the cell thins out."""
+        """New sessions wait for the forecast to fit for as long as a seat is kept. After that most are refused."""
         if self._starved and len(self._placement.texts) + more <= self._admitted() + 1:
             return False
         return now > self._open_at + SEAT_KEPT_S and self._thinning.places(len(self._placement.texts)) < more
@@ -149,8 +149,8 @@ class Guard:
         return len(self._placement.texts) - int(np.count_nonzero(self._placement.unadmitted))
 
     def _replaces(self, cold: int, now: float) -> bool:
-        """The forecast has long had no room, and two have left for this one, whose text is no longer than theirs."""
-        if now <= self._open_at + SEAT_KEPT_S or self._latest is None or self._thinning.places(self._admitted()) < 1:
+        """There has been no room for a failover's time, and two have left for this one, whose text is no longer."""
+        if now <= self._open_at + PROMISED_RESUME_S or not self._latest or self._thinning.places(self._admitted()) < 1:
             return False
         return bool(cold * len(whole := self._latest[0].pool.whole) <= 2 * whole.sum())
 
