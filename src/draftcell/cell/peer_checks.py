@@ -23,7 +23,7 @@ def sound(message: peer.PeerMessage) -> peer.PeerMessage:
         for excerpt, _, _ in message.orders:
             _check_text(excerpt, excerpt.request)
     elif isinstance(message, Lent):
-        if any(len(tokens) > MAX_DRAFT_TOKENS + 1 + message.twice for tokens, _ in message.verdicts):
+        if any(len(tokens) > MAX_DRAFT_TOKENS + 1 for tokens, _ in message.verdicts):
             raise ValueError("a verdict is longer than any draft")
     elif isinstance(message, peer.FromRelay):
         for _, event, data in message.events:

@@ -53,7 +53,7 @@ class Outcome(Struct, gc=False):
     held: int  # drafted tokens still in hand after the commit
     remaining: int  # positions left in the reply; 0 if it ended, and then `stop` follows
     guessed: int = 0  # tokens committed besides `gained`, where the server's guesses are counted apart from the draft
-    ran: int = 0  # of `gained`, the tokens from the turn's other batches, which had no draft
+    ran: int = 0  # of `gained`, the tokens from the turn's earlier batches
 
 
 class Controller:
@@ -305,8 +305,7 @@ class Controller:
         guesses, steps = self.guesses, self.estimates.tree_steps
         if not guesses.checking:
             return outcomes
-        matched = sum([each.gained - each.ran - 1 for each in outcomes])
-        checked = sum([each.checked for each in outcomes])
+        matched, checked = sum([each.gained - 1 for each in outcomes]), sum([each.checked for each in outcomes])
         unaided, parts = guesses.learn([each.seat for each in outcomes], matched, checked), []
         for each in outcomes:
             if (guessed := unaided.get(seat := each.seat)) is not None:

@@ -17,8 +17,6 @@ from draftcell.models.base import Verdict, Verified
 from draftcell.ports import Clock
 from draftcell.replication.timing import TICK_S
 
-SAVE = 10000
-
 
 class BatchLoop:
     """Owns the order of the steps on this server's one verifier, for all the cells that it leads."""
@@ -88,8 +86,6 @@ class BatchLoop:
     ) -> None:
         """Another verifier has checked these turns. Due ones come from many, so they share the next write."""
         self._commit([(scheduler, turns)], verdicts, engine)
-        if due and len(turns) >= SAVE:
-            scheduler.save(self._clock.time())
         if not due:
             self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # an offer may now be taken at any moment
             scheduler.save(self._clock.time())
@@ -102,10 +98,7 @@ class BatchLoop:
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
         if batch is None and self.runner.idle:
             self.runner.rested_at = now
-        elif batch is None:
-            if self.runner.plan_for < self.runner.due_at:  # it may fill by then
-                self._lookahead.put_off(self.runner.due_at)
-        else:
+        elif batch is not None:
             self.runner.submit(batch.jobs, batch.reserved, partial(self._verified, batch))
             self._lender.offer(self.runner.due_at, self.running())
             if self.runner.batches == 1:
@@ -119,7 +112,7 @@ class BatchLoop:
         for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :], None)
         self.wake()
         if not idle:
-            self._lookahead.before(self.runner.plan_for)  # before the save, in case it is overdue
+            self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
         self._lender.answer(batch.guests, iter(for_guests))
         # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.
         if not (self._lookahead.behind and now < self.runner.ends_at < self._saved_at + MOST_LEAD_S):

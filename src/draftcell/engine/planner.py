@@ -26,9 +26,6 @@ MOST_OWED = 2.0  # rounds
 PREFILL_SLOTS = 1 / 8  # of a batch, that prefill may take from checks
 DRAFTED_SMOOTHING = 0.2
 LOOK_EVERY_S = TICK_S  # at the deadlines, which takes as long however short the batches are
-CROWD = 1.5
-BARE_PRICE = 1.0
-DOUBLES_BELOW = 0.85  # of the slots. Any fuller, and the verifier would be asked for nearly two slices in one.
 STRAINED_LOOK_S = 0.05  # with a cache too, if the process fills its core
 NOBODY = np.zeros(0, np.int64)
 
@@ -65,10 +62,10 @@ class BatchPlanner:
         if not (cells or lender.has_guests or any(prefill.queue.waiting.values())):
             return None
         wanted, recovering = sum(cell.wanted(now) for cell in cells), prefill.recovering()
-        if queued and (recovering or (wanted + lender.due) * (1 + self._may_double(cells)) < cost.max_batch):
+        if queued and (recovering or wanted + lender.due < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
-        if lender.due or cost.doubles or starts_at >= self._look_at or any(prefill.queue.waiting[rank] for rank in PRESSING):
+        if lender.due or starts_at >= self._look_at or any(prefill.queue.waiting[rank] for rank in PRESSING):
             jobs, guests, due = self._pressing(cells, wanted, recovering, starts_at, queued, space)
         else:
             jobs, guests, due = [], [], [NOBODY] * len(cells)
@@ -78,9 +75,6 @@ class BatchPlanner:
             self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
         guests += lender.take_offered(space)
         jobs += _jobs_of(guests)
-        if space.twice and (not prefill.needed or prefill.cache.reserve(len(jobs) - prefills, space)):
-            for job in jobs[prefills:]:
-                job.twice = True
         if not jobs and not queued and prefill.needed and not cost.cpu.rest_s:
             jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.unhurried_s(now)), space.slots, space)
             prefills = len(jobs)
@@ -107,8 +101,6 @@ class BatchPlanner:
         due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s, urgent)[: len(cells)]
         owed = sum(map(len, due))
         bare = recovering or any(cell.deadlines.outgrown for cell in cells)
-        if not bare and self._may_double(cells):
-            self._double(cells, slots, owed, space)
         guests = self._guests(cells, space.slots - slots, owed, bare, space)
         top_ups += sum(job.prefill for job in _jobs_of(guests))
 
@@ -124,22 +116,6 @@ class BatchPlanner:
         self._look_at = starts_at + every_s * (owed < cost.max_batch) if every_s else 0.0
         return jobs, guests, due
 
-    def _may_double(self, cells: list[CellScheduler]) -> bool:
-        """With fewer sessions, each can be in nearly every slice anyway."""
-        cost = self._cost
-        return cost.doubles and sum(cell.at_home for cell in cells) + self._lender.hosted >= CROWD * cost.max_batch
-
-    def _double(self, cells: list[CellScheduler], for_prefill: int, owed: int, space: Space) -> None:
-        """If too few drafts are ready, the spare slots give those turns a second token.
-
-        A bare turn yields no more, takes as much of this process as any, and keeps its phone from drafting.
-        """
-        lender, free, now = self._lender, space.slots - for_prefill, space.now
-        bids = (c.controller.outbidding(now, BARE_PRICE - c.controller.guesses.tokens) & c.placement.ready for c in cells)
-        turns = lender.due + max(sum(int(np.count_nonzero(seats)) for seats in bids), owed)
-        if turns < DOUBLES_BELOW * free and self._prefill.budget.may_grow == NO_LIMIT:
-            space.slots, space.twice = for_prefill + max(ceil(free / 2), turns), True
-
     def _guests(self, cells: list[CellScheduler], slots: int, owed: int, bare: bool, space: Space) -> list[Guests]:
         """They share the slots with this server's riders who outbid the same price, and the first come first."""
         lender, waiting, own = self._lender, self._lender.due, 0
@@ -151,8 +127,6 @@ class BatchPlanner:
         space.tokens -= kept
         guests = lender.take_due(min(slots - owed, share), space)
         space.tokens += kept
-        if self._may_double(cells):  # second checks bid for half of the slots
-            slots = self._cost.max_batch // (1 if lender.price > BARE_PRICE else 2)
         lender.reprice(waiting + own, slots, waiting - lender.due, bare or self._cost.cpu.rest_s > 0)
         return guests
 

@@ -56,11 +56,6 @@ class BatchRunner:
         return -inf
 
     @property
-    def plan_for(self) -> float:
-        """When the next batch is best queued behind the running one."""
-        return self.due_at
-
-    @property
     def slow(self) -> bool:
         return median(self._recent) > SLOW
 
@@ -102,7 +97,6 @@ class BatchRunner:
 
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
         """`reserved` is the cache that was set aside for what the batch yields."""
-        sequences = len(jobs) + (sum([job.check for job in jobs]) if jobs[-1].twice else 0)
         drafted = sum([len(job.draft) for job in jobs])
         prefilled = sum([job.prefill for job in jobs]) if self._prefill.needed else 0
 
@@ -121,19 +115,19 @@ class BatchRunner:
                     self._late_at = verified.end
             passing = self._probing_again and verified.end - verified.start > SLOW * predicted_s
             if self._warmed_up and verified.typical and not passing:
-                self._cost.observe(sequences, drafted, verified.end - verified.start, prefilled)
+                self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
             self._warmed_up = True
             if self._prefill.needed:
                 self._prefill.cache.verified(jobs, verified.verdicts, reserved)
             if self.measured:
-                self.meter.verified(sequences, drafted, prefilled, verified.end - verified.start)
+                self.meter.verified(len(jobs), drafted, prefilled, verified.end - verified.start)
             if self._on_batch is not None:
                 self._on_batch(jobs, verified)
             then(verified)
 
         if len(jobs) == self._cost.max_batch and self.measured:
             self._cost.delayed(self._clock.time() - max(self.due_at, self.rested_at, self.wanted_at))
-        predicted_s = self.last_s = self._cost.predict(sequences, drafted, prefilled)
+        predicted_s = self.last_s = self._cost.predict(len(jobs), drafted, prefilled)
         self.due_at = max(self.due_at, self._clock.time()) + self.last_s
         self.batches += 1
         self._verifier.submit(jobs, done)

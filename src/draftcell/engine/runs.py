@@ -23,7 +23,7 @@ class Runs:
 
     def keep(self, now: float, steps: list[Step]) -> list[Step]:
         """Keep those that may run on, and return the rest."""
-        if not (run_s := self._controller.cost.cpu.run_s) or self._controller.cost.doubles:
+        if not (run_s := self._controller.cost.cpu.run_s):
             return steps
         ended, since, may_run_on = [], max(now - run_s, 0.0), self._controller.may_run_on
         for step in steps:

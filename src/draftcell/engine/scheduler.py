@@ -257,7 +257,6 @@ class CellScheduler:
             held = drafts[seat.number]
             held.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
-            ran += job.twice and len(tokens) > 1
             outcomes.append(Outcome(seat.number, len(job.draft), len(tokens), held.steps, remaining, 0, ran))
             gained.append(seat)
             seat.job = None

@@ -78,7 +78,7 @@ def loan_s(helper: Speed, round_trip_s: float, guests: float, round_s: float = 0
 
 def turn_s(server: Speed, sessions: float) -> float:
     """What verifiers are compared by: a batch, after one turn for each session."""
-    return server.batch_s + server.late_s + server.stretch * sessions / server.turns_s
+    return server.batch_s + server.late_s + sessions / server.turns_s
 
 
 def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:

@@ -108,7 +108,7 @@ class Snapshot:
         """
         rounds_s, least_s = sessions / self.turns_s, ROUND_S * ((self.rows > HOME) & ~(self.may_host & self.staying))
         each_s: Floats = self._first_s + np.maximum(rounds_s, self._loans_s + rounds_s.clip(least_s, ROUND_S))
-        return each_s + np.minimum(rounds_s * [speed.stretch for speed in self.speeds], ROUND_S) - rounds_s.clip(0, ROUND_S)
+        return each_s
 
     def least(self, table: Ints, rows: Flags) -> Ints:
         """What the best of these verifiers lacks of each text, by that table."""

@@ -31,7 +31,6 @@ class Speed(Struct, array_like=True, frozen=True, gc=False):
     late_s: Rate = 0.0  # for which work waits until the process gets to it
     turns_s: Span = 1.0  # that it can give, with no drafts
     tokens_s: Span = 1.0  # that it prefills, if it does nothing else
-    stretch: Span = 1.0  # by which prefill has lately lengthened a round of turns
 
 
 class Need(Message):
@@ -130,7 +129,6 @@ class Lent(Message):
     engine: EngineId = NOBODY  # that gave the verdicts
     first: Count = 0  # the loan that the first verdict is for
     more: bool = False  # those after the last verdict will be answered later
-    twice: bool = False  # each check was followed by a bare one
 
 
 AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Foresee

@@ -23,7 +23,6 @@ class Slice(Struct, array_like=True, gc=False):
 
     forgotten: list[bytes]  # keys to drop first
     rows: list[Row]
-    twice: bool = False  # each check is followed by a bare one, and its verdict has the tokens of both
 
 
 class Demand(Struct, frozen=True):
@@ -38,7 +37,6 @@ class Demand(Struct, frozen=True):
     prefill: float = 0.0  # the part of a chunk that its waiting text would fill
     bears: float = 1.0  # the part of a chunk of others' prefill that its deadlines leave time for
     coming: int = 0  # the phones of a cell that waits to move to it
-    away: int = 0  # sessions of its own cells, that other verifiers check
 
 
 class Terms(Struct, frozen=True):
@@ -51,4 +49,3 @@ class Terms(Struct, frozen=True):
     slow: bool
     patience_s: float
     measured: bool  # until then a worker keeps copies, and serves no phone
-    quick: bool  # a round has time for a turn to take two batches

@@ -13,7 +13,6 @@ from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
 from draftcell.verifier.shares import ROUND_S, cache_shares, prefill_speedup, round_batches, time_shares
 
-QUICK = True
 LINGER_PART = 0.25  # of a batch's fixed cost
 LONGEST_LINGER_S = 0.01
 PACKING_S = 0.002  # for a slice to reach the verifier
@@ -59,7 +58,7 @@ class Owner:
             self._awaited.discard(tenant)
         self._feed()
         if given.rows:
-            self._invite(tenant, len(given.rows) * (1 + given.twice))
+            self._invite(tenant, len(given.rows))
 
     def terms(self, worker: int, demand: Demand) -> Terms:
         self._demands[worker], cost = demand, self._cost
@@ -81,7 +80,6 @@ class Owner:
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,
             measured=self.runner.measured,
-            quick=batches > 1 and QUICK,
         )
 
     def _room(self, worker: int) -> int:
@@ -97,8 +95,7 @@ class Owner:
         now, full = self._clock.time(), self._verifier.max_batch
         self._invited.pop(tenant, None)
         invited = {each: due for each, due in self._invited.items() if each.unanswered or due[0] > now - ROUND_S}
-        here = sum([pending.left for each in self._tenants.values() for pending in each.unanswered])
-        batches = (here + sum([due[1] for due in invited.values()])) // full
+        batches = (self._packer.rows + sum([due[1] for due in invited.values()])) // full
         at = max(self.runner.due_at, now) + batches * self._cost.predict(full, self._drafted) - PACKING_S
         self._invited = invited | {tenant: (at := min(at, now + 2 * ROUND_S), rows)}
         tenant.invite(at - self._early_s)
@@ -115,8 +112,11 @@ class Owner:
         self._answer(typical=True)  # a slice may have had only prefixes that were cached already
 
     def _verified(self, batch: Packed, verified: Verified) -> None:
-        self._running, self._cached = self._running - 1, verified.cached
-        self._packer.verified(batch, verified.verdicts)
+        self._running, self._cached, verdicts = self._running - 1, verified.cached, iter(verified.verdicts)
+        for pending, places in batch.spans:
+            pending.running -= 1
+            for place, verdict in zip(places, verdicts, strict=False):
+                pending.verdicts[place] = verdict
         self._answer(verified.typical)
         short = len(batch.jobs) < self._verifier.max_batch or verified.start > self._ended_at + EARLY_STEP_S / 10
         self._early_s = min(max(self._early_s + EARLY_STEP_S * (short - SHORT_BATCHES), 0.0), ROUND_S)
@@ -142,5 +142,5 @@ class Owner:
         now = self._clock.time()
         for tenant in self._tenants.values():
             waiting = tenant.unanswered
-            while waiting and not (waiting[0].running or waiting[0].left):
+            while waiting and not waiting[0].running and waiting[0].taken == len(waiting[0].rows):
                 tenant.answer(Verified(waiting.popleft().verdicts, now, now, typical))

@@ -40,7 +40,6 @@ class Tenant:
     invite: Callable[[float], object]  # to have its next slice here by that time, and no sooner than it must
     known: dict[bytes, tuple[bytes, SharedPart | None]] = field(default_factory=dict)
     requests: dict[bytes, Request] = field(default_factory=dict)  # that its next rows may leave out
-    doubled: dict[bytes, Job] = field(default_factory=dict)  # each one's last job, until anything changes its text
     unanswered: "deque[Pending]" = field(default_factory=deque)
 
 
@@ -52,15 +51,8 @@ class Pending:
     forgotten: list[bytes]
     rows: list[Row]
     verdicts: list[Verdict]
-    twice: bool = False
-    seconds: int = 0  # checks that may yet be packed
     taken: int = 0  # rows
     running: int = 0  # batches
-
-    @property
-    def left(self) -> int:
-        """The slots that it still wants."""
-        return len(self.rows) - self.taken + self.seconds
 
 
 @dataclass(slots=True)
@@ -68,11 +60,6 @@ class Packed:
     tokens: int  # that it still has room for
     jobs: dict[bytes, Job] = field(default_factory=dict)  # by their workers' keys
     spans: list[tuple[Pending, list[int]]] = field(default_factory=list)  # the row of each job, in order
-
-    def add(self, pending: Pending, places: list[int]) -> None:
-        if places:
-            self.spans.append((pending, places))
-            pending.running += 1
 
 
 class Packer:
@@ -82,68 +69,25 @@ class Packer:
         self.rows = 0  # that wait
         self._verifier = verifier
         self._queue: deque[Pending] = deque()
-        self._seconds: deque[tuple[Pending, dict[int, Job]]] = deque()  # by row. They go ahead of the queue.
         self._parts: dict[bytes, SharedPart] = {}
 
     def add(self, tenant: Tenant, given: Slice) -> None:
         self._queue.append(pending := Pending(tenant, given.forgotten, given.rows, [NOTHING] * len(given.rows)))
         self.rows += len(given.rows)
-        if given.twice:
-            pending.twice, pending.seconds = True, sum([row.check for row in given.rows])
         if given.rows:
             tenant.unanswered.append(pending)
 
     def evict(self, tenant: Tenant) -> None:
         self._queue = deque(pending for pending in self._queue if pending.tenant is not tenant)
-        self.rows -= sum(len(pending.rows) - pending.taken for pending in tenant.unanswered)
+        self.rows = sum(len(pending.rows) - pending.taken for pending in self._queue)
         tenant.unanswered.clear()
-        tenant.doubled.clear()
         self._queue.appendleft(Pending(tenant, list(tenant.known), [], []))  # others may count on its queued drops
 
     def pack(self) -> Packed:
         batch = Packed(self._verifier.max_batch_tokens)
-        while self._seconds and self._take_seconds(*self._seconds[0], batch):
-            self._seconds.popleft()
         while self._queue and self._forget(self._queue[0], batch) and self._take(self._queue[0], batch):
             self._queue.popleft()
         return batch
-
-    def verified(self, batch: Packed, verdicts: list[Verdict]) -> None:
-        """Give each row its verdict, and queue the second checks."""
-        ended, caches = zip(batch.jobs.values(), verdicts, strict=True), self._verifier.cache_tokens > 0
-        for pending, places in batch.spans:
-            pending.running -= 1
-            seconds = {}
-            for place, (job, verdict) in zip(places, ended, strict=False):
-                first, new = pending.verdicts[place], verdict.tokens
-                if first is not NOTHING:
-                    verdict = Verdict(first.tokens + new, verdict.finish, first.spent_s + verdict.spent_s)
-                elif pending.twice and job.check:
-                    if new and not verdict.finish and pending.tenant.doubled.get(pending.rows[place].session) is job:
-                        reply, cached = array(TOKEN_TYPE, job.tokens), (job.cached + job.prefill + len(new)) * caches
-                        reply.fromlist(new)
-                        seconds[place] = Job(job.session, job.request, reply, len(reply), [], CHAIN, cached)
-                        pending.tenant.doubled[pending.rows[place].session] = seconds[place]
-                    else:
-                        pending.seconds -= 1
-                pending.verdicts[place] = verdict
-            if seconds:
-                self._seconds.append((pending, seconds))
-                self.rows += len(seconds)
-
-    def _take_seconds(self, pending: Pending, seconds: dict[int, Job], batch: Packed) -> bool:
-        """False if some are left for the next batch. One whose text has since been dropped or checked is left out."""
-        places, before, slots = [], len(seconds), self._verifier.max_batch
-        while seconds and batch.tokens > 0 and len(batch.jobs) < slots:
-            place, job = seconds.popitem()
-            if pending.tenant.doubled.get(name := pending.rows[place].session) is job and name not in batch.jobs:
-                batch.jobs[name] = pending.tenant.doubled.pop(name)
-                batch.tokens -= 1
-                places.append(place)
-        batch.add(pending, places)
-        pending.seconds -= before - len(seconds)
-        self.rows -= before - len(seconds)
-        return not seconds
 
     def _forget(self, pending: Pending, batch: Packed) -> bool:
         """False if the batch may need one of those keys, since a drop would reach the verifier before it."""
@@ -151,7 +95,6 @@ class Packer:
             return False
         for name in pending.forgotten:
             pending.tenant.requests.pop(name, None)
-            pending.tenant.doubled.pop(name, None)
         for key, part in filter(None, (pending.tenant.known.pop(name, None) for name in pending.forgotten)):
             if part is not None:
                 part.holders -= 1
@@ -179,10 +122,6 @@ class Packer:
                     break
                 reply, parents = array(TOKEN_TYPE, row.tokens), CHAIN if row.parents is None else row.parents
                 jobs[row.session] = Job(key, request, reply, len(reply), row.draft, parents, cached, prefill, row.check)
-                if pending.twice and row.check:
-                    tenant.doubled[row.session] = jobs[row.session]
-                elif tenant.doubled:
-                    tenant.doubled.pop(row.session, None)
                 batch.tokens -= tokens
                 places.append(place)
                 if part is not None:
@@ -190,7 +129,9 @@ class Packer:
             if not row.check:
                 del tenant.requests[row.session]
             place += 1
-        batch.add(pending, places)
+        if places:
+            batch.spans.append((pending, places))
+            pending.running += 1
         self.rows -= place - first
         pending.taken = place
         return place == len(pending.rows)

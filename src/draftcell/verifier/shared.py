@@ -19,7 +19,6 @@ from draftcell.sessions.session import TOKEN_BYTES
 from draftcell.verifier.messages import Demand, Row, Slice, Terms
 
 REVIEW_EVERY_S = 0.05
-AHEAD = 0.5
 MOST_REQUESTS = 8 * MAX_SEATS  # that the owner keeps for a verifier with no cache, which need not be told to forget
 
 
@@ -59,7 +58,6 @@ class SliceCost(VerifierCost):
         self.max_batch = self.largest = terms.slots
         self.fixed_s, self.per_sequence_s, self.per_token_s, self.prefill_token_s = terms.costs_s
         self.share, self.prefill_speedup = terms.share, terms.prefill_speedup
-        self.doubles = terms.quick
 
     def observe(self, sequences: int, drafted: int, seconds: float, prefilled: int = 0) -> None:
         self.busy_s += seconds
@@ -89,7 +87,7 @@ class SharedVerifier:
         self.cost = SliceCost(terms)
         self.prefill = Prefill(self, self.cost)
         self.prefill.cache.limit = min(terms.room, facts.cache_tokens)
-        self.wants_probe = self.twice = False
+        self.wants_probe = False
         self.invited_at = 0.0  # when the owner wants the next slice
         self.asked_at: float | None = None  # for terms that have not come yet
         self._port = port
@@ -112,8 +110,7 @@ class SharedVerifier:
             parents = None if job.parents is CHAIN else list(job.parents)
             rows.append(Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check))
         self._waiting.append((self._clock.time() - max(self.invited_at - self._ended_at, 0.0), done))
-        self.twice = jobs[-1].twice
-        self._send(rows, self.twice)
+        self._send(rows)
 
     def forget(self, session: bytes) -> None:
         if session in self._requests:
@@ -129,7 +126,7 @@ class SharedVerifier:
         start, self._ended_at = max(submitted_at, self._ended_at), verified.end
         done(replace(verified, start=start))
 
-    def review(self, now: float, sessions: int, guests: int, away: int = 0) -> None:
+    def review(self, now: float, sessions: int, guests: int) -> None:
         """Call at each tick."""
         if self.asked_at is not None or now < self._review_at:
             return
@@ -146,7 +143,7 @@ class SharedVerifier:
         bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
         wanted = budget.wanted_limits(now)
         coming = self.prefill.queue.moving_phones * (now < self.prefill.queue.moving_until)
-        demand = Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears, coming, away)
+        demand = Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears, coming)
         self._port.demand(demand)
 
     def adopt(self, terms: Terms) -> None:
@@ -157,9 +154,9 @@ class SharedVerifier:
             cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
             cache.trim(self._clock.time())
 
-    def _send(self, rows: list[Row], twice: bool = False) -> None:
+    def _send(self, rows: list[Row]) -> None:
         forgotten, self._forgotten = self._forgotten, []
-        self._port.submit(Slice(forgotten, rows, twice))
+        self._port.submit(Slice(forgotten, rows))
 
 
 class SliceRunner(BatchRunner):
@@ -172,10 +169,6 @@ class SliceRunner(BatchRunner):
     @property
     def wanted_at(self) -> float:
         return self._shared.invited_at
-
-    @property
-    def plan_for(self) -> float:
-        return self.due_at - self.last_s * AHEAD * self._shared.twice
 
     @property
     def slow(self) -> bool:

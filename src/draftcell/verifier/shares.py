@@ -17,8 +17,7 @@ def time_shares(demands: Sequence[Demand]) -> list[float]:
     No time is kept idle for it.
     """
     sessions = [demand.sessions + demand.guests for demand in demands]
-    owed = _at_least([demand.sessions + demand.guests + demand.away for demand in demands])
-    weights = [count and weight for count, weight in zip(sessions, owed, strict=True)]
+    weights = [count and weight for count, weight in zip(sessions, _at_least(sessions), strict=True)]
     texts = _at_least([demand.wants[1] for demand in demands])
     coming = sum(demand.coming for demand in demands)
     hoped = [

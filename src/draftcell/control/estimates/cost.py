@@ -39,7 +39,6 @@ class VerifierCost:
         self.prefill_token_s = LEAST_PREFILL_S
         self.share = 1.0  # of the verifier, for a worker. Its costs are those of a verifier that much smaller.
         self.prefill_speedup = 1.0  # for a worker, while it has the time of others that have nothing to prefill
-        self.doubles = False  # for a worker, whether a turn may have a slot in two batches. See journal/two-hubs.md.
         self._fitted_prefill_s = LEAST_PREFILL_S
         self._proven_tokens_s = 0.0  # the quickest prefill of any batch, with all of its time counted
         self._largest_prefill = 0

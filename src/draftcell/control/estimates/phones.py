@@ -77,7 +77,7 @@ class Estimates:
         for outcome in outcomes:
             steps = tree_steps[outcome.seat]
             if (outcome.checked or steps) and outcome.remaining:
-                turns += outcome.seat, outcome.checked, outcome.gained - outcome.ran, steps
+                turns += outcome.seat, outcome.checked, outcome.gained, steps
 
     def refresh(self, now: float, seated: Ints, guessed: float = 0.0) -> None:
         """A turn also has so many tokens that the server `guessed`. They make a phone's own part of it vary more."""

@@ -44,7 +44,6 @@ class Market:
         self.floor = floor
         self._cost = cost
         self._token_cutoff = self.guessed = 0.0
-        self._ran = 0.0  # tokens that a turn has from its other batches
         self._matched = 0.5  # drafted tokens, in a turn
         self._size = float(cost.max_batch)
         self._gain = 1
@@ -62,8 +61,7 @@ class Market:
     def terms(self) -> Terms:
         longest_s = max(self.patience_s - SLACK_S, self.beat_s) + self.turn_s
         prices = self.slot_price, self.token_price, self.message_price
-        unaided = self.guessed + self._ran
-        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s, unaided)
+        return Terms(*prices, self.turn_s, QUEUE_BEATS * self.beat_s, longest_s, self.floor.tokens_s, self.guessed)
 
     @property
     def gap_s(self) -> float:
@@ -110,10 +108,9 @@ class Market:
         """The best token that a batch had no room for was worth this much."""
         self._token_cutoff += 0.05 * (worth - self._token_cutoff)
 
-    def turned(self, seconds: float, tokens: float, ran: float = 0.0) -> None:
+    def turned(self, seconds: float, tokens: float) -> None:
         """A batch took this long from its picking to its verdicts, and yielded this many tokens a sequence."""
         self._matched += max(MATCHED_SMOOTHING, YOUNG / (YOUNG + self.batches)) * (tokens - 1 - self._matched)
-        self._ran += 0.1 * (ran - self._ran)
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
     def settle(self, guessed: float = 0.0, guesses: float = 0.0) -> None:
@@ -143,7 +140,7 @@ class Market:
         self._away += SMOOTHING * (self._bought / self._slots - self._away)
         # A second of the verifier is worth the slots that it could have held, and the phones' time. Guests count too.
         worth = (self.slot_price + free) * self._size + self._hurry * (1 - self._away) * self.turn_s
-        size = max(min((self._size + cost.guests) * (1 + self._ran), cost.max_batch), self._size)
+        size = max(min(self._size + cost.guests, cost.max_batch), self._size)
         second_price = worth * (size / self._size) / cost.predict(round(size), 0)
         self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.token_price = max(self.check_price, self._token_cutoff)
@@ -185,13 +182,13 @@ class Market:
 
     def _review_floor(self, choice: Choice, slots_s: float) -> None:
         """Plans are hopeful on purpose, so the floor's cost follows the matches that turns have really given."""
-        paying, tokens = choice.profit > 0, choice.tokens + self.guessed + self._ran
+        paying, tokens = choice.profit > 0, choice.tokens + self.guessed
         turns_s = np.where(paying, 1 / choice.cycle_s, self.floor.tokens_s / tokens) + 1e-9
         real = min(self._matched / max(float(np.average(tokens, weights=turns_s)) - 1, 1e-9), 1.0)
         drafted = 1 + real * (choice.tokens - 1)
         losses = (self.slot_price + self.token_price * choice.lengths - drafted).clip(0)
         losses = np.where(paying, np.maximum(max(self.slot_price - 1, 0) * drafted, losses), losses)  # by bare turns
-        rates = (drafted + self.guessed + self._ran) / choice.cycle_s * paying  # the others have just the floor
+        rates = (drafted + self.guessed) / choice.cycle_s * paying  # the others have just the floor
         each_s = (slots_s + self._cost.guests / self.beat_s) / (len(tokens) + self._cost.hosted)
         # A cell that borrows wins fewer slots as its floor falls, which would then fall further.
         even_s = self._cost.max_batch / self._cost.usual_s / self.floor.level

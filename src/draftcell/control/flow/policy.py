@@ -100,10 +100,9 @@ class Flow(Controller):
         return self.market.pace_s, LONGEST_WAIT_S
 
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
-        if outcomes and (self.cost.doubles or not outcomes[-1].ran):
-            ran, slots = sum([outcome.ran for outcome in outcomes]), len(outcomes) + self._running_on
-            tokens = sum([outcome.gained for outcome in outcomes]) - ran + self._running_on
-            self.market.turned(now - self._picked_at[outcomes[-1].seat], tokens / slots, self.cost.doubles * ran / slots)
+        if outcomes and not outcomes[-1].ran:
+            tokens = sum([outcome.gained - outcome.ran for outcome in outcomes]) + self._running_on
+            self.market.turned(now - self._picked_at[outcomes[-1].seat], tokens / (len(outcomes) + self._running_on))
         return super().verified(now, outcomes)
 
     def _fill(self, now: float, room: Room) -> tuple[Ints, Ints]:

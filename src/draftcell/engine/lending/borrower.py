@@ -26,7 +26,6 @@ from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 
-CLOCKED = True
 LACKING = Verdict([], Finish.NOT_YET)
 
 
@@ -112,12 +111,7 @@ class Borrower:
             out.answered += len(out.turns[part])
             if out.answered >= len(out.turns):
                 del self._out[lent.serial]
-            for _, job in out.turns[part]:
-                job.twice = lent.twice
             self._settle(out, part, believed(out.hashes[part], out.engine, lent), lent.objections)
-            if CLOCKED and out.due and not self._scheduler.deadlines.outgrown:
-                self._loop.catch_up()
-                self._send_winners(self._context.clock.time())
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are nearly due go along, so that a helper's sessions fall into step and share their messages."""

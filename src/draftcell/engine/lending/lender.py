@@ -197,7 +197,7 @@ class Lender:
                     lent.hashes.append(EMPTY)
                     continue
                 verdict, (text, job) = next(verdicts), loan
-                self.sequences, lent.twice = self.sequences + 1, job.twice
+                self.sequences += 1
                 lent.verdicts.append((verdict.tokens, verdict.finish))
                 lent.hashes.append(hash_at(cast("array[int]", job.tokens), job.position))
                 if verdict.spent_s:

@@ -26,7 +26,6 @@ class Space:
     tokens: int  # sequences, drafted and prefilled together
     keys: set[bytes] = field(default_factory=set)
     reserved: int = 0  # of the cache, for what its checks may yield
-    twice: bool = False  # its checks are to have a second slot each
 
     def add(self, job: Job) -> bool:
         """False if the job does not fit, or if the batch has its text already."""
@@ -165,13 +164,6 @@ class Cache:
         space.keys.add(job.session)
         space.slots, space.tokens = space.slots - 1, space.tokens - 1
         return True
-
-    def reserve(self, tokens: int, space: Space) -> bool:
-        """For more that the batch's checks may yield, if nothing need be dropped for it."""
-        if fits := self.promised + tokens <= self.limit:
-            self._reserved += tokens
-            space.reserved += tokens
-        return fits
 
     def prefill(self, text: CachedText, most: int, space: Space) -> list[Job]:
         """Put up to `most` of the tokens that a text lacks in the batch, in order."""
