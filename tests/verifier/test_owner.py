@@ -153,6 +153,11 @@ def test_the_cache_goes_to_sessions_then_claims_then_newcomers(wants, rooms):
     assert cache_shares([Demand(wants=each) for each in wants], 100) == rooms
 
 
+def test_a_worker_keeps_the_time_of_the_sessions_that_it_has_lent_until_it_has_lent_them_all():
+    assert time_shares([Demand(200, away=400), Demand(600)]) == [0.5, 0.5]
+    assert time_shares([Demand(0, away=600), Demand(600)])[1] == 1
+
+
 def test_room_for_one_new_text_goes_to_the_worker_that_has_refused_the_most():
     demands = [Demand(wants=(40, 40, 55), refusals=1), Demand(wants=(40, 40, 60), refusals=9)]
     assert cache_shares(demands, 100) == [40, 60]

@@ -324,7 +324,8 @@ class Node:
         self.lender.texts.tick(now)
         self._reminders.tick(now)
         if self._share is not None:
-            self._share.review(now, self.resources.sessions(), self.lender.hosted)
+            away = sum(each.placement.away for each in self.resources.loop.schedulers)
+            self._share.review(now, self.resources.sessions(), self.lender.hosted, away)
         self.resources.loop.tick(now)
         self._removals.tick(now, elapsed_s, self.cells)
         self.copies.tick(now, self.resources.fleet.retention_s)

@@ -37,6 +37,7 @@ class Demand(Struct, frozen=True):
     prefill: float = 0.0  # the part of a chunk that its waiting text would fill
     bears: float = 1.0  # the part of a chunk of others' prefill that its deadlines leave time for
     coming: int = 0  # the phones of a cell that waits to move to it
+    away: int = 0  # sessions of its own cells, that other verifiers check
 
 
 class Terms(Struct, frozen=True):

@@ -126,7 +126,7 @@ class SharedVerifier:
         start, self._ended_at = max(submitted_at, self._ended_at), verified.end
         done(replace(verified, start=start))
 
-    def review(self, now: float, sessions: int, guests: int) -> None:
+    def review(self, now: float, sessions: int, guests: int, away: int = 0) -> None:
         """Call at each tick."""
         if self.asked_at is not None or now < self._review_at:
             return
@@ -143,7 +143,7 @@ class SharedVerifier:
         bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
         wanted = budget.wanted_limits(now)
         coming = self.prefill.queue.moving_phones * (now < self.prefill.queue.moving_until)
-        demand = Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears, coming)
+        demand = Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears, coming, away)
         self._port.demand(demand)
 
     def adopt(self, terms: Terms) -> None:

@@ -11,13 +11,14 @@ LEAST_PART = 1 / 4  # of an equal share, so that a few riders need not wait out 
 def time_shares(demands: Sequence[Demand]) -> list[float]:
     """In proportion to sessions, so that a round of turns takes as long in every cell.
 
+    Those on helpers count too. Otherwise a cell that lent some would lose their slots, and so lend more and more.
     Each worker admits what its own share can carry, and so together they admit what the verifier can. One that leads
     no rider counts on what it would have if all inherited their cells at once: its part of the text that the cache has
     been asked to hold, or else an equal part. If a cell waits to move to it, it counts on that cell's part.
     No time is kept idle for it.
     """
-    sessions = [demand.sessions + demand.guests for demand in demands]
-    weights = [count and weight for count, weight in zip(sessions, _at_least(sessions), strict=True)]
+    owed = _at_least([demand.sessions + demand.guests + demand.away for demand in demands])
+    weights = [demand.sessions + demand.guests and weight for demand, weight in zip(demands, owed, strict=True)]
     texts = _at_least([demand.wants[1] for demand in demands])
     coming = sum(demand.coming for demand in demands)
     hoped = [
