@@ -2,7 +2,7 @@
 
 ## The problem
 
-The goals were 25 µs of CPU a token on `rush-hour`, 40 on `hub`, 28,000 tokens/s on `strong-station`, and a fifth of a core for a quiet station. [Two earlier rounds](primary-cpu.md) had looked at one busy cell with no cache.
+The goals were 25 µs of CPU a token on `rush-hour`, 40 on `hub`, 28,000 tokens/s on `strong-station`, and a fifth of a core for a quiet station. [Two earlier attempts](primary-cpu.md) had looked at one busy cell with no cache.
 A metro is mostly the opposite: small cells with caches, whose servers each follow three other cells and lend to their neighbours. **None of the goals was shown to be met.** Together the changes here saved a quiet station 16% of its CPU, and a metro's 11%. One of them, the spacing of writes, then lost and was removed, and those figures were not measured again without it.
 
 ## Where the time goes
@@ -93,7 +93,7 @@ These ran three times with the cores rotated, and kept every promise. The later 
 | Metro, on 8 cores: all of a server's processes, % of a core | 59.1; 56.8; 55.3 | 52.6; 50.2; 50.4 | |
 | Their tokens/s | 12,655; 13,254; 13,288 | 12,915; 13,308; 13,370 | |
 
-`strong-station` filled its core in all nine runs. It [gave over 25,000](hub.md) with a machine to itself. I did not find out whether the sharing, the host or a change since then made the difference. [A later round did](cost-of-a-turn.md#there-was-a-regression).
+`strong-station` filled its core in all nine runs. It [gave over 25,000](hub.md) with a machine to itself. I did not find out whether the sharing, the host or a change since then made the difference. [Later work did](cost-of-a-turn.md#there-was-a-regression).
 
 An earlier set was to show each change alone, so each row includes those above it. **I packed too many in.** The crowds were short of CPU, so the levels are poor, and only neighbours in a column can be compared. A fault in my script lost the second and third runs of the last two columns.
 

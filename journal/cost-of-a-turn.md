@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last round](cheap-turns.md) left four goals unmet, and had rejected every change of structure on paper. This one built those changes and measured each alone. **One gained much, and the goals are still unmet.**
+[The last attempt](cheap-turns.md) left four goals unmet, and had rejected every change of structure on paper. This one built those changes and measured each alone. **One gained much, and the goals are still unmet.**
 
 | | Goal | Reached |
 | --- | --- | --- |

@@ -3,13 +3,13 @@
 ## The problem
 
 One core filled near 20,000 tokens/s, and trees, lending and the new store had since added about 10% to the cost of a token. The aim was half of
-860d88a's CPU on `rush-hour` in the busiest process, no more in all, and 0.85 of the ceiling on `fast-verifier`. A first round missed the
-first and the last; [a second](#the-second-round) came to [about a half](#where-it-stands). `perf` put 25% of the primary in the kernel and 56% in the interpreter, spread thinly. A turn cost 130 µs on `rush-hour` and half of that on
+860d88a's CPU on `rush-hour` in the busiest process, no more in all, and 0.85 of the ceiling on `fast-verifier`. A first attempt missed the
+first and the last; [a second](#the-second-attempt) came to [about a half](#where-it-stands). `perf` put 25% of the primary in the kernel and 56% in the interpreter, spread thinly. A turn cost 130 µs on `rush-hour` and half of that on
 `fast-verifier`, with the same code, so much of it is cold caches: the process woke 1,000 times a second for about five messages.
 
 [A later loss on short batches](short-batches.md) has a page of its own.
 
-## The first round
+## The first attempt
 
 µs a token on `rush-hour`, on a busy 32-core AMD EPYC virtual machine. Each line is one run beside one of 860d88a, and each kept step includes
 those above it. The machine's load moves all figures, so compare ratios.
@@ -67,7 +67,7 @@ Neither was measured on the quiet machine. I first blamed the sleep that ends th
 0.85 is beyond this crowd anyway. With 1,000 phones every share is the floor, and a draft of 80 bytes takes 20 ms or more to upload. The simulator, where computing is free, gives
 0.837. A model with true parameters and no queues gives 0.96 once the verifier's own token has to be drafted, 0.87 with the upload, and 0.85 with 7.5 ms for saving and planning.
 
-## The second round
+## The second attempt
 
 It began at 0.70 of 860d88a in the server and 1.10 in all. Timers inside the primary showed where a batch's 4 ms went: a quarter on reading about 90
 drafts, a quarter on committing and saving, and about a tenth each on planning, ticks, the disk's thread and the hashing. Everything runs cold. The first draft of

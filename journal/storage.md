@@ -47,7 +47,7 @@ here it made no difference (9.4 and 9.9 ms).
 
 A writer process does cure it, and is the best row in the table. It was measured last, and left out at first: it has to hold the
 folder's lock and never outlive a killed server, and with 800 phones a whole save, standbys included, averaged only 7 ms.
-[It was added later](primary-cpu.md#the-second-round), to relieve the primary.
+[It was added later](primary-cpu.md#the-second-attempt), to relieve the primary.
 
 SQLite does not checksum its pages, so a flipped byte in a body would load as a different token. Each entry therefore has its own CRC. A
 folder that fails any check is moved aside whole and the server catches up from the others, since a copy with a hole in it cannot be
