@@ -1,4 +1,4 @@
-"""The table's file, which is searched where it lies. docs/protocol.md has its layout."""
+"""The table's file, which is searched where it lies. tests/vectors.md has its layout."""
 
 from bisect import bisect_left
 from collections.abc import Sequence
