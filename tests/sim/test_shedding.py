@@ -73,6 +73,15 @@ def test_nothing_moves_when_every_server_is_starved():
     sim.conclude()
 
 
+def test_no_cell_moves_among_servers_that_are_all_as_slow_though_some_are_idle():
+    sim = running(LONG | {"cells": 3}, servers=5, fixed_ms=100, hardware=SOUND, for_s=2)
+    for machine in sim.machines.values():
+        machine.process._call_s = 1e-4
+    sim.run_for(12)
+    assert any(machine.node.resources.shortage.swamped_s for machine in sim.machines.values())
+    assert [sim.record(cell).epoch for cell in range(3)] == [1, 1, 1]
+
+
 def test_a_starved_helper_is_relieved_of_its_guests_and_gets_none_back_as_soon_as_it_is_idle(monkeypatch):
     monkeypatch.setattr(cached, "Hardware", lambda: SOUND)
     group = {"join_s": [0, 2], "reply_tokens": [300, 500]}

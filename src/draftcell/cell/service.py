@@ -13,6 +13,7 @@ from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import Load, Plight
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.control.estimates.cpu import TICK
 from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
@@ -43,7 +44,7 @@ from draftcell.protocol.peer import Condition
 from draftcell.protocol.phone import Request
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ANSWER_S
+from draftcell.replication.timing import ANSWER_S, TICK_S
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.uplink.shares import ShareTable
 
@@ -269,7 +270,7 @@ class Service:
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
-        cpu = swamped, cost.cpu.turns_s * (reason == SWAMPED)
+        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * (reason == SWAMPED)
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, *cpu)
 
     def _swamped(self, now: float) -> bool:

@@ -58,7 +58,9 @@ class Plight(NamedTuple):
     pooled: bool = False  # other verifiers may take its turns
     hosts: Sequence[Load] = ()  # the helpers that do
     swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
-    turns_s: float = 0.0  # that its process gives, if its own work is what holds it up
+    turns_s: float = (
+        0.0  # that its process gives, and what punctual ticks would cost, if its own work is what holds it up
+    )
     second: bool = False  # another of its cells is leaving, which may be enough
 
 
@@ -82,14 +84,19 @@ def better(own_lag_s: float, their_lag_s: float) -> bool:
     return own_lag_s > 2 * their_lag_s + ANSWER_S
 
 
+def quicker(own: Plight, successor: Condition) -> bool:
+    """The primary's own work would go with the cell, so if that holds it up, the successor must do it much faster."""
+    return not own.turns_s or (successor.turns_s >= QUICKER * own.turns_s and not successor.starved)
+
+
 def lagging(own: Plight, successor: Condition) -> bool:
-    return failing(own) and better(own.lag_s, successor.lag_s) and successor.turns_s >= QUICKER * own.turns_s
+    return failing(own) and better(own.lag_s, successor.lag_s) and quicker(own, successor)
 
 
 def relieves(own: Plight, successor: Condition) -> bool:
     """A swamped primary need not wait for a deadline to be in danger, since a planned move costs its riders little."""
     busy = successor.starved or successor.lacks(own.sessions * max(successor.cells, 1))
-    return not busy and own.lag_s > 2 * successor.lag_s and successor.turns_s >= QUICKER * own.turns_s
+    return not busy and own.lag_s > 2 * successor.lag_s and quicker(own, successor)
 
 
 def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:
