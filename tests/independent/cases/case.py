@@ -13,7 +13,8 @@ from ..run import Layout
 
 
 class Case:
-    def __init__(self, folder, port):
+    def __init__(self, folder, port, released):
+        self.released = released and released.absolute()
         self.folder, self.port, self.checks, self.faults, self._fleets = folder, port, 0, 0, 0
 
     def expect(self, what, got, *due):
@@ -39,9 +40,9 @@ class Case:
             await fleet.stop()
 
     @contextlib.asynccontextmanager
-    async def gateway(self, fleet, *options, way="--fleet=fleet.toml"):
+    async def gateway(self, fleet, *options, way="--fleet=fleet.toml", program=DRAFTCELL):
         host, port = (address := fleet.address()).split(":")
-        command = [DRAFTCELL, "gateway", way, f"--host={host}", f"--port={port}", *options]
+        command = [program, "gateway", way, f"--host={host}", f"--port={port}", *options]
         (process := Process("gateway", command, fleet.folder)).start()
         try:
             async with aiohttp.ClientSession(f"http://{address}") as http:
