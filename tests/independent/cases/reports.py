@@ -3,6 +3,7 @@
 import asyncio
 import json
 import signal
+from itertools import pairwise
 
 import aiohttp
 import jsonschema
@@ -29,6 +30,7 @@ agreement = 0.6
 prompt_bytes = 50
 reply_tokens = 900
 """
+IN_FLIGHT_S = 0.25  # `check` passes a shorter lack of a share
 MODEL = {"name": "HuggingFaceTB/SmolLM2-135M-Instruct", "threads": 2, "context_tokens": 1024}
 SCHEMAS = [
     {"line": {"enum": ["Jubilee", "Métro"]}, "minutes": {"type": "integer", "minimum": 3, "maximum": 17}},
@@ -81,8 +83,11 @@ async def planted(case):
     case.folder.mkdir(parents=True)
     (case.folder / "small.toml").write_text(SCENARIO)
     for ending in None, signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP:
+        (log := case.folder / "bench.log").unlink(missing_ok=True)
         bench = start("bench", "small.toml", f"--out=run-{ending and ending.name}")
-        await asyncio.sleep(9)
+        while bench.running and "tokens/s" not in log.read_text():
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(2)
         children = bench.children()
         if ending == signal.SIGSTOP:  # a fault that the scenario does not know of
             servers = [child for child in children if "serve" in child.cmdline()]
@@ -99,7 +104,8 @@ async def planted(case):
     events = read(case.folder / "run-None" / "history.jsonl")
     ack = next(each for each in events if each["event"] == "ack" and each["t"] > 5 and each["tokens"])
     stored = next(each for each in events if each["event"] == "stored" and each["session"] == ack["session"])
-    shares = next(each for each in events if each["event"] == "shares" and each["t"] > 1 and each["set"])
+    sets = [each for each in events if each["event"] == "shares" and each["t"] > 1 and each["set"]]
+    shares = next(each for each, later in pairwise(sets) if later["t"] > each["t"] + IN_FLIGHT_S)
     changes = {
         "nothing": (ack, [ack]),
         "a wrong token": (ack, [ack | {"tokens": [token ^ 1 for token in ack["tokens"]]}]),
