@@ -8,6 +8,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | open | [the twelfth check of the promises](../promise-checks.md) |
 | [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | open | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
