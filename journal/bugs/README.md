@@ -1,7 +1,8 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are not wholly fixed come first, and are among
-[the known issues](../../docs/known-issues.md). The reviews and the testers named here were models that had not written the code.
+[the known issues](../../docs/known-issues.md). Each of those has a test that is expected to fail, or is merged into a bug that has.
+The reviews and the testers named here were models that had not written the code.
 A file may name code and tests that a later design has replaced. `git log -- "*NAME"` finds such a path.
 
 [What the fixes to waits cost](costs-of-fixing-waits.md), and [the checks of the promises](../promise-checks.md), have pages of their own.
@@ -10,11 +11,9 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | --- | --- | --- |
 | [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | open | [the twelfth check of the promises](../promise-checks.md) |
 | [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | open | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
-| [Servers that get half of their CPU make their cells late](starved-servers-in-a-metro.md) | open | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [Riders wait over 2 s when two helpers of a nearly full pool are lost at once](two-helpers-lost-at-once.md) | open | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
-| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | open | measuring what the fixes cost |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
@@ -24,14 +23,11 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |
-| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | partly fixed | running `full-heirs` on real processes |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
-| [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | partly fixed | the review of 0.3.0 |
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
-| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | partly fixed | the review of 0.3.0 |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
@@ -39,6 +35,11 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | partly fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
+| [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
+| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | [merged](starved-servers-in-a-metro.md) | measuring what the fixes cost |
+| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | [merged](starved-servers-in-a-metro.md) | running `full-heirs` on real processes |
+| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | [merged](starved-servers-in-a-metro.md) | the review of 0.3.0 |
+| [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | fixed | the review of 0.3.0 |
 | [A successor expired sessions before it had heard of a longer retention](successor-closes-lines-too-soon.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [A handover resumed a reply that had moved to another cell](handed-rider-had-moved.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [A phone that asked as a rider and then as staff could stop its server](staff-turn-their-own-ask-away.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |

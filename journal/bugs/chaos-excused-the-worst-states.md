@@ -1,6 +1,6 @@
 # `chaos` excused the states in which the worst bugs lived
 
-State: partly fixed
+State: fixed; what the simulator leaves out is a [stated limit](../../docs/bench.md#the-simulator)
 
 Found by: the review of 0.3.0
 

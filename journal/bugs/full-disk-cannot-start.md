@@ -48,7 +48,7 @@ A start now leaves a corrupt folder as it is while the disk is full (`test_a_cor
 The server still refuses to start, and keeps its files, if they are of format 1, have lost their stamp or predate a switch of model. Each of those needs room for a copy.
 
 It also refuses if they are corrupt. To start empty was built, and worked on real servers. It was dropped because a start with room [takes back every sound session](one-bad-byte-costs-a-folder.md), and those may be the last copy.
-An empty answer would let a recovery go on without them, so the cell waits for room or for `recover --without`. A true fix would read the sound sessions in place. `test_the_sound_sessions_of_a_corrupt_folder_are_given` in `tests/storage/test_full_disk.py` is expected to fail.
+An empty answer would let a recovery go on without them, so the cell waits for room or for `recover --without`. A true fix would read the sound sessions in place. `test_the_sound_sessions_of_a_corrupt_folder_are_given` in `tests/storage/test_full_disk.py` was expected to fail.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Large fleets on too few cores were late
 
-State: open
+State: merged. It is taken for [a shortage of CPU](starved-servers-in-a-metro.md), which is still open. That cause was not proved.
 
 Found by: measuring what the fixes cost
 

@@ -24,5 +24,5 @@ That cell needed a server whose host withheld a third of its CPU, and which took
 
 `tests/sim/test_dark_cells_first.py` holds the order of the work. The simulator resumes `district-power-cut` in 2.1 s.
 
-The second test in `tests/sim/test_starved_servers.py` is expected to fail. One candidate is dead, and the home starts 3.5 s after the repair, a hundred times slower than the others. Before that change, its eight riders waited 8.5 to 12.7 s on four seeds.
+`test_replies_resume_after_a_power_cut_beside_one_dead_server_and_one_starved_one` in `tests/sim/test_starved_servers.py` is expected to fail. One candidate is dead, and the home starts 3.5 s after the repair, a hundred times slower than the others. Before that change, its eight riders waited 8.5 to 12.7 s on four seeds.
 With the same late start at the usual speed, they wait 4.3 s. With a start after 1 s, `tests/sim/test_one_slow_server.py` passes.

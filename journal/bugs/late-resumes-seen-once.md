@@ -1,6 +1,6 @@
 # Late resumes and waits that were seen once
 
-State: partly fixed
+State: merged. Part is fixed, and the rest is taken for [a shortage of CPU](starved-servers-in-a-metro.md), which is still open. That cause was not proved.
 
 Found by: the review of 0.3.0
 

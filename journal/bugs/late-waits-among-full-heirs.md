@@ -1,6 +1,6 @@
 # Some waits pass 2 s in a full fleet that has lost a server
 
-State: partly fixed
+State: merged. Part is fixed, and the rest is taken for [a shortage of CPU](starved-servers-in-a-metro.md), which is still open. That cause was not proved.
 
 Found by: running `full-heirs` on real processes
 

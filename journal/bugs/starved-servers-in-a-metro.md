@@ -8,7 +8,7 @@ Found by: [the metro of 270 stations](../metro.md#all-270-stations)
 
 Waits passed 2 s 2,953 times in 240 s, and the longest took 10.3 s. No cell was late whose home kept four fifths of its CPU. Eight of the ten whose home lost over 60% were.
 
-[Large fleets](large-fleets-on-few-cores.md) and [full heirs](late-waits-among-full-heirs.md) had been late in the same way on shared machines, and are counted here.
+[Large fleets](large-fleets-on-few-cores.md), [full heirs](late-waits-among-full-heirs.md) and [one power cut](late-resumes-seen-once.md) had been late in the same way on shared machines, and are counted here.
 
 ## What caused it
 
