@@ -36,6 +36,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | partly fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
+| [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | partly fixed | [the last check of the promises](../promise-checks.md) |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | [merged](starved-servers-in-a-metro.md) | measuring what the fixes cost |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | [merged](starved-servers-in-a-metro.md) | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | [merged](starved-servers-in-a-metro.md) | the review of 0.3.0 |
@@ -78,7 +79,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A fleet's restart swamped etcd, and a quota alarm passed for a restore](../pacing-the-store.md) | fixed | the review of 0.4.0 |
 | [A stalled etcd came back to thousands of abandoned dials](abandoned-dials-slow-etcd.md) | fixed | the tester of the fix of [distant-etcd-never-reached](distant-etcd-never-reached.md) |
 | [Admitted phones lost their place to newcomers](admitted-phones-lose-their-place.md) | fixed | the review of 0.3.0 |
-| [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | fixed | [the last check of the promises](../promise-checks.md) |
 | [Adopting a store from an outdated folder brought back the old model](adopting-from-an-outdated-folder.md) | fixed | the review of 0.3.0 |
 | [`status` advised a command that was refused](advice-that-recover-refused.md) | fixed | the tester of the operator's tools |
 | [Streams were garbled, held back, or passed for whole](streams-behind-a-proxy.md) | fixed | the review of 0.4.0 |

@@ -1,6 +1,6 @@
 # Admitted phones were left with no share after a change of primary
 
-State: fixed
+State: partly fixed
 
 Found by: [the last check of the promises](../promise-checks.md)
 
@@ -37,6 +37,8 @@ A rider who moves with no word to the old cell keeps a seat there for up to 10 s
 
 ## What is left
 
-If the shaper has restarted and over 1,200 phones have recent unfinished sessions, an admitted phone may find no seat until inherited ones lapse, which takes 10 s. That was found by reading, and has no test.
+If the shaper has restarted and over 1,200 phones have recent unfinished sessions, an admitted phone may find no seat until inherited ones lapse, which takes 10 s.
+A reply that its phone has left looks on disk like one that is running, so those phones get the seats. In a cell of 20 seats that eight phones had just left, one that lacked only its last ack was seated 11 to 12 s after the repair.
+`test_it_gets_its_last_ack_in_time_although_phones_that_left_could_fill_every_seat` is expected to fail. With four such phones it passes.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.

@@ -64,6 +64,19 @@ def test_if_the_shaper_has_restarted_too_a_phone_has_its_share_once_it_resumes()
     assert set(sim.stations[0].table.shares) >= {"ended", *map(str, sim.riders)}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
+@pytest.mark.usefixtures("few_seats")
+def test_it_gets_its_last_ack_in_time_although_phones_that_left_could_fill_every_seat():
+    sim, _ = full_cell(left=8)
+    for repair in [sim.faults.inject(kind) for kind in ("power_cut", "restart_shaper")]:
+        repair()
+    sim.run_for(2)
+    probe = Probe(sim, name="ended")
+    probe.resume(SHORT, 0)
+    sim.run_for(3)
+    assert any(isinstance(message, wire.Ack) and message.finish for message in probe.heard)
+
+
 def test_a_phone_keeps_its_share_when_another_cell_asks_for_its_session_by_an_old_message():
     sim = running(1, 1)
     probe = Probe(sim)
