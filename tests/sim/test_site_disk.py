@@ -156,6 +156,21 @@ def test_one_machine_returns_after_the_others_disk_has_filled(back, full, dead):
     assert len(flowing(sim, 0.9)) == 2 and list(sim.record(0).unmerged) == dead
 
 
+def test_a_home_whose_disk_is_full_leaves_the_recovery_to_another_however_long_all_have_waited():
+    sim = sited(STAYERS | {"count": 2}, for_s=3)
+    start = sim.faults.inject("kill", sim.machines[DISK])
+    sim.run_for(3)
+    sim.faults.inject("full_disk")
+    sim.run_for(8)
+    heal = sim.faults.cut([(DISK, name) for name in sim.machines if name not in SITE])  # so the home hears it first
+    start()
+    sim.run_for(1.5)
+    assert sim.record(0).primary.name != HOME
+    heal()
+    sim.run_for(2)
+    assert len(flowing(sim, 0.9)) == 2
+
+
 def test_a_cell_whose_record_lists_only_the_site_is_recovered_elsewhere():
     sim = sited()
     heal = sim.faults.cut([(a, b) for a in sim.machines for b in sim.machines if (a in SITE) != (b in SITE)])

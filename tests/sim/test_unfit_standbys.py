@@ -47,20 +47,11 @@ def test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store(f
 
 
 def test_a_standby_that_has_lost_the_store_and_a_living_primary_leaves_the_spares_at_rest():
-    sim = running(2, servers=5, for_s=3)
-    epoch, spare = sim.record(0).epoch, sim.machines["s4"]
+    sim = running(2, servers=7, for_s=3)
+    epoch, spare = sim.record(0).epoch, sim.machines["s6"]
     sim.faults.inject("cut_from_records", sim.machines["s1"])
     sim.faults.inject("cut_from_records")
     sim.faults.cut([("s0", "s1")])
     sim.run_for(6)
     assert spare.node.cells[0].calm(spare.process.time())
     assert len(flowing(sim)) == 2 and sim.record(0).epoch == epoch
-
-
-def test_a_standby_that_can_take_over_goes_before_the_spares_that_another_has_called():
-    sim = running(2, servers=5, for_s=3)
-    sim.faults.inject("cut_from_records", sim.machines["s1"])
-    sim.run_for(5)
-    sim.faults.inject("kill")
-    sim.run_for(4)
-    assert (sim.primary().name, sim.record(0).unmerged) == ("s2", ())

@@ -106,6 +106,10 @@ class Poll:
         return () if (self.gone or frozenset()).issuperset(site) else site
 
     @property
+    def site_out(self) -> bool:
+        return bool(self.site) and not any(member.name in self.site for member in self.writing)
+
+    @property
     def founders(self) -> list[str]:
         """The members of a new cell, its primary first."""
         names = [name for name in self.candidates if name not in (self.gone or ())]
@@ -270,7 +274,7 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
     if len(poll.answers) < 2:
         return "recovery needs a second server"
-    if poll.site and not any(member.name in poll.site for member in poll.writing):
+    if poll.site_out:
         return f"every write needs {' or '.join(poll.site)}, and each is away or has a stalled disk"
     order = [*record.names, *sorted(member.name for member in poll.answers)]
 

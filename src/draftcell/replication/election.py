@@ -108,9 +108,10 @@ class Election:
         context, self._summon_at = self._context, now + LATE_S
         if context.stored.failure or context.condition().stalled:
             poll = self._poll(now)
-            if context.me.name in electors(poll.stored, poll.record) and all(w.lost for w in poll.answers.values()):
+            if context.me.name in electors(poll.stored, poll.record):
+                unled = all(witness.lost for witness in poll.answers.values())
                 for name in (name for name in context.candidates if name != context.me.name):
-                    context.send(name, PreVote(context.cell, int(now * 1000), unable=True))
+                    context.send(name, PreVote(context.cell, int(now * 1000), unable=unled))
 
     def _on_site(self, now: float) -> Claim | None:
         """A claim through the store may leave no doubt, so it is given a moment, and two if any could be made."""
@@ -211,7 +212,7 @@ class Election:
         poll, stored = self._poll(now), self._context.stored
         if poll.short:
             self._short_at = now
-        if poll.stored is None and poll.gone is None:  # so the best placed still goes first once the operator asks
+        if poll.site_out or (poll.stored is None and poll.gone is None):  # so the best placed still goes first
             self._short_at = now
         if isinstance(verdict := decide(poll), Claim):
             self.awaited = []
