@@ -599,7 +599,7 @@ A returning phone's seat was only read. A late verdict goes by its job and not b
 
 `chaos` repairs nearly all of its faults, so it seldom sees a cell that stays dark. A script therefore drew up to eight faults for three to five servers, with one or two standbys and sometimes a site disk or workers, and left them in place.
 It had dead and cut-off servers, full disks, drains with erasure, power cuts and a wiped disk. It repaired only enough for two sound servers and one silent one at most, and then demanded tokens within 24 s.
-About 2,400 seeds lost no text. They found [four ways in which a stalled disk kept a cell dark](bugs/stalled-disk-keeps-a-cell-dark.md). Two more seeds were dark because [no standby reached the store](bugs/standbys-that-cannot-reach-the-store.md), which is open.
+About 2,400 seeds lost no text. They found [four ways in which a stalled disk kept a cell dark](bugs/stalled-disk-keeps-a-cell-dark.md). Two more seeds were dark because [no standby reached the store](bugs/standbys-that-cannot-reach-the-store.md).
 
 These ran on real processes with etcd, under the judge of `tests/independent/storm`. The load was 28 to 64 on 32 cores, so no wait was judged.
 
@@ -612,3 +612,18 @@ These ran on real processes with etcd, under the judge of `tests/independent/sto
 
 Three more runs reported faults that were the check's own, and are left out. In two the source was updated under the running servers, and one of those also showed that the judge did not yet know a held resume (a8b5e434).
 In the third, this release's `erase` was run by mistake against servers of 0.4.0. It exited with 1 but reached the store, so the upgrade also erased two replies begun since, as an erasure does to requests that never knew of it.
+
+## An attack on those fixes
+
+A third model read the second attack's fixes against `tests/model`. Those for dark cells only choose who recovers and when, which the model leaves free, so it was not extended. Two others broke in the simulator, and each now has a test that failed first.
+
+| Rule | History | Result |
+| --- | --- | --- |
+| Waits share the marks at which they began | A wait ends in a final error, as its server is given up. The reply expires, the phone asks in a second doubt, and that server returns. | **The expired reply came back.** The new wait took its marks from the cancelled one, which the model had already dropped. Only a standing wait counts now (06d730d3). |
+| A longer retention calls off a closing | It arrives within one write of a doubt's end, as a removed cell's short copy is being dropped | **The short copy was served** until the next review. The drop now begins again at once (f3ac8c8a). |
+| A stalled server's recovery names another | A server slept through its cell's removal, and up to four disks are full when the cell is put back | Held |
+
+Storms of full disks, cuts from the store, drains, old disks and restores, with wavering engines and often a site disk, struck just as the record changed. No promise broke in 227 seeds with 221 recoveries, or in 95 with 104 once [spares could be called](bugs/standbys-that-cannot-reach-the-store.md).
+None of those recoveries was led by a stalled server.
+
+Fifteen rounds of those faults ran on real processes with etcd. A separate checker compared all 25,684 tokens with the hash chain, and read them back after a power cut. None was wrong or lost, and no epoch was logged by two primaries.

@@ -10,7 +10,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | open | [the twelfth check of the promises](../promise-checks.md) |
-| [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | open | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [Riders wait over 2 s when two helpers of a nearly full pool are lost at once](two-helpers-lost-at-once.md) | open | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
@@ -34,12 +33,13 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
-| [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | partly fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | partly fixed | [the last check of the promises](../promise-checks.md) |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | [merged](starved-servers-in-a-metro.md) | measuring what the fixes cost |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | [merged](starved-servers-in-a-metro.md) | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | [merged](starved-servers-in-a-metro.md) | the review of 0.3.0 |
+| [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
+| [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | fixed | the review of 0.3.0 |
 | [A successor expired sessions before it had heard of a longer retention](successor-closes-lines-too-soon.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [A handover resumed a reply that had moved to another cell](handed-rider-had-moved.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |

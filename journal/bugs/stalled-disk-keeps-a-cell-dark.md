@@ -1,6 +1,6 @@
 # One stalled disk kept a cell dark
 
-State: partly fixed
+State: fixed
 
 Found by: [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules)
 
@@ -20,7 +20,7 @@ In these histories no text was lost, but no token came, though sound servers cou
 3. Only the servers that the record names run an election. The stalled one recovered the cell, stood aside and recovered it again, and never named another.
 4. The primary still heard the drained machine, which its census had met. So it never stood aside for another census, though it sent that machine no writes.
 
-## The fix
+## The first fixes
 
 1. A sound standby that has been filled is enough (939582e0). The test is in `tests/sim/test_doubt.py`.
 2. If the site's listed processes are stalled and both machines answer, the election ends in a recovery (4e226399). The test is in `tests/sim/test_site_disk.py`.
@@ -33,4 +33,13 @@ None changes which claims are safe, so the model is as it was.
 
 The second rule alone did not do. A takeover was claimed before the unlisted machine had been asked, and the cell stayed dark for 6 s in one history, and all of 18 s in another. So such a takeover now waits half a second for that answer.
 
-Letting no stalled process vouch would be simpler, but was not tried. A short stall while the home is dead would then put the cell in doubt.
+## One rule for the second and third
+
+A server whose disk has stalled counts only as a copy to merge (1fb887ba). It does not stand for its site, and it [calls on the spares](standbys-that-cannot-reach-the-store.md). That replaced both fixes and the half-second wait.
+
+- With no sound machine on site, nobody claims the cell, and the servers say why. If the stall ends, a takeover follows with no doubt, in 0.3 to 0.5 s in the simulator. If the other machine returns, a recovery does, in 1.0 to 1.2 s.
+- The third history is served after 3.4 s instead of 7.0 s.
+
+At first that wait used up the time in which the best placed server goes first. On real processes the stalled home then won the recovery and stood aside, which cost a second. That time now begins when the site is back (cff24235).
+
+Counting a stalled process as restarted would be simpler still, but was not tried. A short stall while the home is dead would then put the cell in doubt.
