@@ -51,6 +51,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [One price for each verifier, and new sessions placed by speed](one-price.md)
 - [A snapshot, one forecast and a plan](one-forecast.md)
 - [What a hosted session loses, and how much came back](even-prices.md)
+- [A cheaper quiet pool, two lost helpers, and rules that would not go](quiet-pools.md)
 - [Notices, and what riders share](notices.md)
 
 ## CPU and hubs

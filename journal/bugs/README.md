@@ -11,7 +11,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | --- | --- | --- |
 | [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | open | [the twelfth check of the promises](../promise-checks.md) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
-| [Riders wait over 2 s when two helpers of a nearly full pool are lost at once](two-helpers-lost-at-once.md) | open | [random fleets](../even-prices.md#random-fleets) |
+| [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | partly fixed | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
