@@ -1,10 +1,10 @@
 # A move that was given up goes on stopping the reply
 
-State: open
+State: fixed
 
 Found by: [the twelfth check of the promises](../promise-checks.md)
 
-## How it shows
+## How it showed
 
 A rider moves in mid-reply to a cell that is in doubt, and is told to wait. The rider turns back, and the phone's `Leave` is lost as that station falls out of range. The reply resumes in the old cell, but is stopped there each second for 30 s.
 
@@ -18,6 +18,12 @@ A rider moves in mid-reply to a cell that is in doubt, and is told to wait. The 
 
 Since [a resume is held](running-reply-is-refused.md), the new cell tries it again with no word from the phone. Each try fetches the session afresh, and the old cell stops the reply before it answers any fetch. That throws away the turn under way.
 
+## The fix
+
+A link whose request is put off is pinged, and the request is tried again only once something has been heard on that link. So a dead link has one more try at most.
+
+Letting the pong's callback set the next try was not used. A late pong would repeat whichever request had come since, and a relayed link keeps only its last ping's callback.
+
 ## The test
 
-`test_a_move_that_was_given_up_stops_the_reply_only_once` in `tests/sim/test_abandoned_moves.py` is expected to fail where the `Leave` is lost.
+`test_a_move_that_was_given_up_stops_the_reply_only_once` in `tests/sim/test_abandoned_moves.py` failed where the `Leave` was lost.

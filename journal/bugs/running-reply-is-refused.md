@@ -40,7 +40,7 @@ Only the last was built.
 
 That ack is called `Wait`, and has the reason in a further field. Only an ask for a session that is not in the seat is ever refused.
 
-- A resume that cannot go on is held, and the primary tries it again when the phone would have. That lasts for 30 s, within which a phone repeats it.
+- A resume that cannot go on is held, and the primary tries it again when the phone would have. That lasts [while its link answers](held-move-stops-the-reply.md) and for 30 s at most, within which a phone repeats it.
 - A link that must prove itself is pinged, and sent `Admit` and `Wait`. Its next resume follows the pong, so the proof is as before.
 - A link that loses its seat is sent `Wait`. Two live apps with one session pass the seat at most four times a second, and both get the whole reply.
 - A phone whose ask is refused just after another link has admitted it resumes at once.

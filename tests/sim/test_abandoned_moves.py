@@ -7,10 +7,8 @@ from simulated import Probe, events, running
 
 from draftcell.protocol import phone as wire
 
-BUG = pytest.mark.xfail(strict=True, reason="journal/bugs/held-move-stops-the-reply.md")
 
-
-@pytest.mark.parametrize("leaves", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("leaves", [True, False])
 def test_a_move_that_was_given_up_stops_the_reply_only_once(leaves):
     sim = running({"count": 2, "reply_tokens": 3000}, {"cell": 4, "count": 1}, servers=8, fixed_ms=700, for_s=20)
     restarts = [sim.faults.kill(sim.machines[f"s{number}"]) for number in range(4, 8)]

@@ -1,4 +1,7 @@
-"""A reply that has been admitted is never refused. If it cannot go on yet, its request is held and tried again."""
+"""A reply that has been admitted is never refused. If it cannot go on yet, its request is held and tried again.
+
+Each try waits for a sign of life on its link. One that a rider has given up would otherwise keep stopping the reply.
+"""
 
 from msgspec.structs import replace
 
@@ -14,12 +17,13 @@ class Holds:
 
     def __init__(self) -> None:
         self.requests: dict[PhoneConnection, tuple[Ask | Resume, float]] = {}  # each with the time at which it came
-        self._due: dict[PhoneConnection, float] = {}
+        self._due: dict[PhoneConnection, tuple[float, float]] = {}  # when each was put off, and until when
 
-    def hold(self, connection: PhoneConnection, until: float) -> bool:
+    def hold(self, connection: PhoneConnection, until: float, now: float) -> bool:
         """False if the link's request is a new one, which may be refused."""
         if (heard := self.requests.get(connection)) and until < heard[1] + HELD_S:
-            self._due[connection] = until
+            self._due[connection] = now, until
+            connection.ping()
         return heard is not None
 
     def forget(self, connection: PhoneConnection) -> None:
@@ -28,7 +32,7 @@ class Holds:
 
     def due(self, now: float) -> dict[PhoneConnection, Ask | Resume]:
         due = {}
-        for connection in [connection for connection, at in self._due.items() if at <= now]:
+        for connection in [link for link, (since, at) in self._due.items() if at <= now and link.heard_at > since]:
             del self._due[connection]
             request, heard_at = self.requests[connection]
             if isinstance(request, Resume):

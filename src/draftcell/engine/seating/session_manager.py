@@ -622,7 +622,7 @@ class SessionManager:
         self._send(connection, self._put_off(connection, ticket, refusal, now))
 
     def _put_off(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> Wait | Refuse:
-        if self._holds.hold(connection, now + refusal[0]):
+        if self._holds.hold(connection, now + refusal[0], now):
             return Wait(ticket, reason=refusal[1])
         return Refuse(ticket, int(refusal[0] * 1000), refusal[1])
 
