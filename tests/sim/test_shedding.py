@@ -119,6 +119,17 @@ def test_a_cell_is_slow_to_return_to_a_home_that_it_overloaded():
     sim.conclude()
 
 
+def test_a_swamped_heir_sees_what_one_move_gains_before_it_makes_another():
+    sim = running(LONG | {"cells": 4, "count": 2}, servers=4, fixed_ms=100, hardware=SOUND, for_s=2)
+    sim.faults.kill(sim.machines["s0"])
+    sim.run_for(6)
+    heir = sim.primary(0)
+    heir.process._call_s, cells = 1.3e-4, heir.node.resources.loop.schedulers
+    sim.run_until(lambda: len(cells) < 2, 8, "a cell to leave")
+    sim.run_for(1.5)
+    assert len(cells) == 1
+
+
 def test_an_overfull_server_gives_up_one_cell_at_a_time_and_keeps_the_rest():
     riders = {"count": 8, "cells": 4, "reply_tokens": 3000}
     sim = running(riders, stations=[{"server": 0, "cells": [0, 1, 2, 3]}], max_batch=2, fixed_ms=15, for_s=4)

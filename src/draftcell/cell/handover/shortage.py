@@ -26,6 +26,7 @@ class Shortage:
 
     def gave_up_a_cell(self, now: float) -> None:
         self._overloaded.faltered(now)
+        self.swamped_s = -PROMISED_WAIT_S  # for its backlog to clear, before another goes
 
     def tick(self, now: float, elapsed_s: float, seats: int, guests: int) -> None:
         """A process that gives no turns may be far later, as when it takes several cells' archives."""
