@@ -17,7 +17,7 @@ So if it had riders then, it stays starved for 60 s, and four times as long afte
 2. **Probation.** One that has fallen behind takes no listed standby's place for 4 s, and up to 20 s after relapses. Each change of the list makes every phone dial.
 3. **A starved server is sent no writes.** Its primaries go on to their next candidates, as if it were dead, and feed it only to make up three followers. A cell's home and its site disk are always fed.
 4. **It lends nothing.** To the pool it is leaving, so its guests go as in a drain. Once five of its late steps exceed the reserve, it counts as lost.
-5. **Then its cell goes,** by a planned move if there is time. The standby must have half its lag, have room, and not have just taken another cell. If the primary's own work is what holds it up, the standby must also have the CPU for four times its turns.
+5. **Then its cell goes,** by a planned move if there is time. The standby must have half its lag, have room, and not have just taken another cell. If the primary's own work is what holds it up, the standby must also have the CPU for four times its turns. A second cell waits 2 s.
 6. **While sessions rest, an idle verifier is looked at once a tick,** and not at every message. That took up to 48 ms of the 160 ms that a process had in each second, and now takes 4 to 11.
 
 ## What each gained alone
@@ -59,13 +59,14 @@ A full primary that lost four fifths of its CPU at once still made riders wait 2
 
 ## What lost, and wrong guesses
 
-None of these was committed alone.
+Those that were committed are in f048d4ad and the three commits before it.
 
 | Option | What happened |
 | --- | --- |
 | A term of 3 s, whatever the cause | Servers were relieved, looked well and were loaded again. There were 90 catch-ups and eight moves, against 65 and five with no rule. |
 | The usual forecast for the planned move | It counted the primary's own stalls against leaving, and so held the cell there. |
 | Moving whenever a standby has room | An equally slow standby thought that it had twice the turns. The cell went there and back, and riders waited 6.2 s, where staying kept the 2 s. |
+| Four times the primary's turns, and no more | A primary whose ticks take all of its time gives hardly any, so an equal, idle server passed. Three cells moved seven times in 27 s. The ticks now count too, and a starved standby never passes (9a46b029). |
 | No standby that leads two cells | It sent a cell past a sound server to one that kept pausing. Such a standby now needs that many times the room. |
 | Resuming riders on the successor even in a hurried move | 1.87, 1.73 and 1.65 s, against 1.74, 1.73 and 2.26 s. That was too little to tell. |
 | Fewer, larger writes for a slow standby | Not built. Its time followed the sessions in a write more than the number of writes. |
@@ -84,6 +85,21 @@ A cell whose review is overdue now lets in eight newcomers, and refuses the rest
 | Before | 0; 1,272; 0; 32; 402; 0 | 3.82 s | 0; 1; 8; 7; 0; 0 |
 | After | 0; 0; 0; 0; 14; 0 | 2.08 s | 0; 0; 2; 0; 0; 0 |
 
-Closing admission at 25 ms did not help: two runs of three were late, against one of three.
+These are all the other runs, with the usual 15 s to join, on 24 cores beside the starved fleet. All but the last row were cut to 36 s. Where cells moved, the standbys gave part of the tokens.
+
+| | Tokens/s | Waits over 2 s | The longest | Moves | CPU withheld |
+| --- | --- | --- | --- | --- | --- |
+| Before any rule | 13,746; 19,079; 24,432 | 382; 0; 0 | 3.24; 1.51; 1.62 s | 0; 2; 0 | 20; 3; 0.2% |
+| The six rules, with a first term of 25 s | 25,026; 36,798; 27,515 | 234; 0; 0 | 2.43; 1.70; 1.25 s | 4; 2; 0 | 7; 4; 0.1% |
+| With 60 s, and one cell at a time | 17,002; 15,698; 25,617 | 0; 3,506; 0 | 1.45; 3.87; 1.64 s | 0; 0; 1 | 7; 7; 1% |
+| That, and admission closes at 25 ms (not kept) | 38,027; 17,341; 17,355 | 6,546; 0; 205 | 11.36; 1.35; 2.40 s | 3; 2; 0 | 6; 7; 1% |
+| With the eight newcomers too, at 2317b6a1 | 10,058; 2,506; 2,514 | 5,882; 8,867; 4,723 | 18.3; 23.5; 22.6 s | 14; 7; 10 | 33; 41; 41% |
+
+Six of the first twelve also refused riders who had been admitted, which was [another fault](bugs/running-reply-is-refused.md).
+
+**The last row collapsed.** Its host gave the machine under half of the CPU that it asked for, and the phones ran 0.7 to 1.1 s late at p99. A second checker also found one or two shares under the floor in two of those runs, which was not traced.
+The starved fleet beside it had waits of 5.2 to 7.6 s. No older commit ran on that host, and the whole scenario has not run since on a quiet one.
+
+No run reached 30,000 tokens/s without a move. A token cost 72 µs at best there, so two cores give under 28,000.
 
 An overfull worker also gave up all four of its cells in the same second. It now gives up one, and looks again (4fb574e5). A hub at home is exempt from rule 5, since its workers cannot see each other's moves, and its heirs are usually smaller.

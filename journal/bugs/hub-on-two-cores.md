@@ -19,10 +19,16 @@ Admission opens again in each lull, so one worker grew until a round of its turn
 
 ## The fix, and what is left
 
-[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. That page has the runs. On two cores the whole scenario [failed two of three runs](../hub.md#at-full-length), both with five moves, and one with waits of 2.53 s. They were not traced. A rush of 6 s leaves no slack, and was late on one core.
+[CPU now counts in admission](../cpu-in-admission.md), and a server's own work is no longer its machine's lag. The whole scenario still [failed two of three runs](../hub.md#at-full-length), with five moves each.
 
-## The test
+Shortened runs [traced that to the rush](../shedding.md#a-hub-on-two-cores). Newcomers kept a worker from ticking for up to 1.1 s, and an overfull worker gave up all its cells at once. Only eight newcomers now pass an overdue review, and cells leave one at a time.
+One of six quick rushes was then late, with waits of up to 2.08 s, against three with 3.82 s.
 
-`test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py`, whose two workers share one slow core. The simulator has no front, and no test shows what is left.
+Two things are left. The hub gives at most 27,515 tokens/s by itself, against a goal of 30,000. And it keeps its cells if it loses CPU after admitting their riders. On a host that withheld over half of what every process asked for, waits reached 23.5 s.
+
+## The tests
+
+`test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py`, and the last two in `tests/sim/test_shedding.py`. The simulator has no front.
+`test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` is expected to fail.
 
 The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).

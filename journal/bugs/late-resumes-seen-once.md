@@ -42,7 +42,7 @@ The scenario above, on four cores of a busy machine, four runs each:
 | Before | 1.34, 1.35, 1.72 and 5.20 s | 0.5 to 1.33 s |
 | After | 1.04, 1.05, 1.12 and 1.27 s | 0.13 to 0.16 s |
 
-No run before the fix reached 13 s this time. `faults` was not run again, so it is not shown how much of its slow resumes after a power cut had this cause.
+No run before the fix reached 13 s this time. One later run of `faults` on four cores, at 719f4c2f, kept every promise and resumed 4.32 s after its power cut. It is not shown how much of the 8.8 s had this cause.
 
 ### The test
 

@@ -72,6 +72,7 @@ With caches, two more faults made a helper's riders or guests late: [whole loans
 The 3.8 s at 6b1ba53 never came again, so it is not shown that it had one of these causes.
 
 [Ten runs on 16 cores](../even-prices.md#on-real-processes) then had no wait over 1.68 s. One on six cores of a busy machine had waits of 3.7 s, and that is what is left.
+[Shedding](../shedding.md) does not mend it, since every server is as short. On six cores, a run before it had 1,386 late waits of up to 3.80 s, and two after it had 2,287 and 968, of up to 3.36 and 2.46 s. The phones ran 42 to 80 ms late at p99.
 
 The tests are `test_a_dead_servers_riders_get_the_rate_of_its_neighbours_own` and the two after it, in `tests/sim/test_full_heirs.py`.
 
