@@ -36,7 +36,8 @@ def starve(bench, options, name, part):
                 time.sleep(stopped_s)
             finally:
                 for process in processes:
-                    process.resume()
+                    with suppress(psutil.NoSuchProcess):
+                        process.resume()
             time.sleep(options.spell * float(part) / (1 - float(part)))
 
 
