@@ -115,9 +115,6 @@ class BatchLoop:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
         self._lender.answer(batch.guests, iter(for_guests))
         # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.
-        soon = self.runner.batches and max(now, self.runner.ends_at) < self._saved_at + 2 * MOST_LEAD_S
-        if self._lookahead.behind and soon:
-            return
         if not (self._lookahead.behind and now < self.runner.ends_at < self._saved_at + MOST_LEAD_S):
             self._saved_at = now
             for scheduler in self.schedulers:

@@ -12,7 +12,7 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import NO_DRAFT, Order
 
 TOP_UP_BEATS = 1.0  # how long a phone goes on sending while it waits for a batch
-LEAST_TOP_UP = 0.05  # the tokens that a further message must be expected to earn
+LEAST_TOP_UP = 0.12  # the tokens that a further message must be expected to earn
 LEAST_GAP_S = 0.012  # between a phone's messages
 # Where slots are cheaper, a phone that is too slow to be timed between its turns is too slow to draft.
 PROBE_ABOVE_PRICE = 0.3

@@ -118,10 +118,7 @@ class SessionManager:
                 self._admission.note_staff(connection.phone, now)
             if isinstance(message, Ask) or not message.position:
                 self._scheduler.meter.asks.heard(connection.phone, connection, message.ticket, now)
-            if self._room.cpu.strain:
-                self._deferred[connection] = message
-            else:
-                self._request(connection, message, now)
+            self._request(connection, message, now)
         elif isinstance(message, Look):
             if self.open and not connection.account.request(size, now):
                 connection.send(posted := self.board.posted(message.text))
