@@ -141,7 +141,7 @@ After a stall of 10 s that was longer than any call lasts, so it never did, alth
 | Option | Calls for the 72 that are needed, with three members that answer 20, 5 and 2 a second |
 | --- | --- |
 | As it was | 85, 110, 140 |
-| Believe a pace only after two slow answers in turn | 113, 155, 176 |
+| Believe a pace only after two slow answers in turn (2ac867fc) | 113, 155, 176 |
 | Repeat a call after 15 s at most, which was tried with a first form of the next | 85, 110, 149 |
 | Wait that long only while a member that was asked still answers `/version` on its anchor. Chosen. | 85, 110, 140 |
 

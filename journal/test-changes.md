@@ -212,3 +212,53 @@ Three judges became looser at the same time, for [seeds that were false alarms](
 | 4cdae5ba | A site's home that leads in doubt need not know an erasure until 5 s after the store is back in its reach. | Planted bugs in which it overlooks its own disk's erasure, or the store's after that time |
 | 20562c7b | A lost primary may leave a doubt if acks may have skipped its only standby. | The cell must still be served, in doubt of that server alone. |
 | 20562c7b | After a storm with changes of model, a drain has 180 s for its engine's replies to end. | A drain that never ends, and a cell that is not home 30 s later |
+
+## From 07afceb4 to the release of 0.5.0
+
+Every change to an existing test or judge was read, with the ten commits before 07afceb4. No packaged scenario changed.
+
+### Is `Wait` more than a new name for `Refuse`?
+
+In part (bdb89a8f). A reply that loses its seat or changes link now keeps its turn, and resumes with no pause that the server sets. A reply that cannot go on waits as long as it did, and only the side that tries again has changed.
+So the rule that no admitted session is refused now says little, and the 2 s and 5 s are what protect that rider.
+
+The released Python client of 0.4.0 was run against three real servers. It lost its seat to another link three times, for under 0.6 s each, and was held for 50 s by a doubt. It went on 0.3 s after that, was told of no refusal, and got the right 600 tokens.
+
+### Weaker, and mended
+
+| Commit | What it hid | Now |
+| --- | --- | --- |
+| bdb89a8f | Tests that allow no refusal had also forbidden the loss of a seat, and so had `draftcell plan`. Such a loss was no longer in the history, and no report counted a `Wait`. | 2780b2c7 records each, reports them as `put_off`, and forbids them there again. With a seat freed every 3 s, five of five cases fail, where four had. |
+
+### Looser, with cause
+
+| Commit | Why it stands, and what it now misses |
+| --- | --- |
+| 4cdae5ba | A cut-off site with two restored disks cannot know of an erasure. But the excuse lasts until the store is in reach, even if other servers are, so a planted deafness to those passes. The product hears them within 1 s, which a script now checks. |
+| 20562c7b | Its excuse for a skipped standby applied to none of 28 storms with a lasting absence, in 220 seeds. Older excuses covered 26 of those, so few storms hold such a cell's riders to the usual waits. The 180 s for a drain also cover one that waits for a prefill; waits are judged meanwhile. |
+| 35836421 | The planted lack of a share must now last 0.25 s, since `check` passes a shorter one. |
+| 7b9fe8dc, 1b99bdc0 | Two new tests got more time: 8 s for 5, with a slower store, and 0.4 s for 0.15, with the pause between challenges. The second title does not say so. |
+
+### As strict, or stricter
+
+| Commit | How that was seen |
+| --- | --- |
+| 702db7d8 | It fails if admission ignores the CPU. |
+| 2317b6a1 | Both cases fail if a primary never doubts a damaged record. |
+| a8b5e434, 1b99bdc0 | By reading. The storm treats a `Wait` as it did a refusal. An `Admit` that only a `Wait` follows shows no text, and the next answer is still compared with all that the phone has. |
+| a28a06fc, 65934c77, f3ed82aa, 1f782541, 1ecfdc04, 1fb887ba | By reading. Each adds a check or narrows an excuse. |
+| c858e15f, 63489009, ce578370, cff24235 | By reading. One fails for the right reason now, one tries another key, one computes the same token, and one drops a new test that could not fail. |
+| 3e1b64ec, 6487f6c4, a8782e0b, 8aea2f16, 11a5c3b9, d80389c5, f966202b | Their expected failures are new tests. No passing test became one. |
+
+### Faults that the reading found in the product
+
+| Commit | Fault | Mended by |
+| --- | --- | --- |
+| 39ad3e45 | A repeated ask that the server held was tried again after an erasure. That saved its prompt on three disks, although its phone had been told that it was erased. | a6ef15d5 |
+| 38451a5f | A longer retention also called off the dropping of short copies, so one could be served. | f3ac8c8a |
+| 462b462d | After one stall of etcd, [a member that then died](pacing-the-store.md#a-member-that-dies-while-the-pace-is-slow) kept a server from the other two. | cc7a3c42 |
+| 8be799ce | Among equally slow servers, three cells moved seven times in 27 s, with 38 waits over 2 s where there had been none. | 9a46b029. Five such fleets then made no move. |
+
+`chaos` gives a server's work no cost while it makes faults, so it never meets a fault during [a run](runs.md) or during [shedding](shedding.md). Both were tried apart from it.
+With runs forced on, 125 of its fleets passed, of which 71 had runs. So did the safety checks of 45 fleets with slow processes, 15 of them with crashes, pauses and cuts.
+A short `strong-station` on real processes, with a crash, kept the bench's rules by both checkers.

@@ -9,7 +9,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | open | [the twelfth check of the promises](../promise-checks.md) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | partly fixed | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
@@ -38,6 +37,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | [merged](starved-servers-in-a-metro.md) | measuring what the fixes cost |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | [merged](starved-servers-in-a-metro.md) | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | [merged](starved-servers-in-a-metro.md) | the review of 0.3.0 |
+| [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | fixed | [the twelfth check of the promises](../promise-checks.md) |
 | [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | fixed | the review of 0.3.0 |

@@ -58,9 +58,7 @@ class Plight(NamedTuple):
     pooled: bool = False  # other verifiers may take its turns
     hosts: Sequence[Load] = ()  # the helpers that do
     swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
-    turns_s: float = (
-        0.0  # that its process gives, and what punctual ticks would cost, if its own work is what holds it up
-    )
+    turns_s: float = 0.0  # that its process gives, plus what punctual ticks would cost, if its own work holds it up
     second: bool = False  # another of its cells is leaving, which may be enough
 
 
