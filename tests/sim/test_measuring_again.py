@@ -1,6 +1,6 @@
 """An idle verifier that was slow at its start learns only from trial batches that it has become quick."""
 
-from simulated import events, running
+from simulated import events, fleet, running
 
 
 def with_a_slow_home(fixed_ms):
@@ -45,3 +45,20 @@ def test_trial_batches_give_way_to_a_cell_that_fails_over():
     sim.faults.inject("kill")
     sim.run_for(2.5)
     assert sim.primary() is home and any(row["tokens"] for row in events(sim, "ack", since_s + 0.5))
+
+
+def test_no_batch_is_queued_behind_a_trial_batch_whose_text_is_still_in_the_cache():
+    verifier = {"max_batch": 4, "fixed_ms": 200, "jitter": 0.3, "prefill_token_ms": 1, "cache_tokens": 24_000}
+    sim = fleet(verifier, {"count": 6, "reply_tokens": 3000})
+    sim.run_for(6)
+    loop = sim.primary().node.resources.loop
+
+    def wake_or_probe(wake=loop.wake):
+        if loop.runner.idle and loop.next_read_at():  # the batch has ended before the timer for planning the next
+            del loop.wake
+            loop.runner.probe_again(loop.runner.due_at, loop.has_work)
+        wake()
+
+    loop.wake = wake_or_probe
+    sim.run_until(lambda: loop.runner.probing_again, 10, "a trial batch")
+    sim.conclude()

@@ -29,9 +29,7 @@ class BatchLoop:
         self._lender = lender
         self._cpu = cpu
         self._clock = clock
-        self._lookahead = Lookahead(
-            clock, lambda: runner.batches == 1 or (runner.idle and runner.wanted_at > 0), self.catch_up, self._step
-        )
+        self._lookahead = Lookahead(clock, self._may_plan_ahead, self.catch_up, self._step)
         self._held_until = self._borrowing_until = self._saved_at = 0.0
         self._catching_up = False
 
@@ -89,6 +87,11 @@ class BatchLoop:
         if not due:
             self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # an offer may now be taken at any moment
             scheduler.save(self._clock.time())
+
+    def _may_plan_ahead(self) -> bool:
+        """A batch can end before the timer that was set for it, and trial batches may have begun since."""
+        runner = self.runner
+        return (runner.batches == 1 and not runner.probing_again) or (runner.idle and runner.wanted_at > 0)
 
     def _step(self) -> None:
         """Plan, and verify."""

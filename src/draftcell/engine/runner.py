@@ -41,7 +41,7 @@ class BatchRunner:
         self._probes = probes(verifier, prefill, clock.time())
         self._warmed_up, self._overran_s = False, 0.0
         self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
-        self._probing_again = False
+        self.probing_again = False  # a batch that was queued meanwhile would run with the trial text still cached
         self._unproven = 0  # batches, until those since it last hung are most of the recent ones
         self._probed_at = self._late_at = -inf
         self._probe(None)
@@ -67,7 +67,7 @@ class BatchRunner:
     def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         """Measure an idle verifier again. Slow batches among these leave the fit alone, or slow would become usual."""
         if self.idle and now > self._probed_at + PROBE_AGAIN_S:
-            self._probes, self._probing_again = probes(self._verifier, self._prefill, now, needed_elsewhere), True
+            self._probes, self.probing_again = probes(self._verifier, self._prefill, now, needed_elsewhere), True
             self._probe(None)
 
     @property
@@ -105,7 +105,7 @@ class BatchRunner:
             self.due_at = verified.end + (self.last_s if self.batches else 0.0)
             if self.measured and verified.typical:
                 hung = verified.end - verified.start > predicted_s + self._verifier.patience_s
-                self._unproven = RECENT_BATCHES // 2 + 1 if hung and not self._probing_again else self._unproven - 1
+                self._unproven = RECENT_BATCHES // 2 + 1 if hung and not self.probing_again else self._unproven - 1
                 late_s = verified.end - verified.start - predicted_s
                 self._overran_s = late_s * (late_s > max(LATE_S, predicted_s))
                 self._recent.append((verified.end - verified.start) / predicted_s)
@@ -113,7 +113,7 @@ class BatchRunner:
                     self._late_at = -inf
                 elif self.slow:
                     self._late_at = verified.end
-            passing = self._probing_again and verified.end - verified.start > SLOW * predicted_s
+            passing = self.probing_again and verified.end - verified.start > SLOW * predicted_s
             if self._warmed_up and verified.typical and not passing:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
             self._warmed_up = True
@@ -134,6 +134,6 @@ class BatchRunner:
 
     def _probe(self, last: Verified | None) -> None:
         if (batch := next(self._probes, None)) is None:
-            self.measured, self._probing_again, self._probed_at = True, False, self._clock.time()
+            self.measured, self.probing_again, self._probed_at = True, False, self._clock.time()
         else:
             self.submit(*batch, self._probe)
