@@ -4,6 +4,8 @@ from math import inf
 
 import pytest
 
+from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.pool.forecast import (
     MARGIN,
     PRIMARY_LOST,
@@ -14,6 +16,7 @@ from draftcell.pool.forecast import (
     most_sessions,
     prefill_rate,
     slack_s,
+    turn_s,
 )
 from draftcell.protocol.lending import Speed
 
@@ -68,3 +71,14 @@ def test_with_one_slot_the_turns_and_the_chunks_each_pay_for_their_own_batches()
 @pytest.mark.parametrize(("rate", "sessions"), [(2000, 32), (385, 56), (384, 64), (100, inf)])
 def test_the_most_sessions_leave_that_rate_of_prefill(rate, sessions):
     assert most_sessions(SLOW, rate) == sessions
+
+
+def test_a_verifier_that_mostly_prefills_counts_as_slower_until_it_is_full():
+    pace = PrefillPace(cost := VerifierCost(30), 10_000)
+    before = [turn_s(pace.speed, sessions) for sessions in (100, 2000)]
+    for part, longer_s in (0.4, 0.0), (0.75, 0.2):
+        for _ in range(200):
+            cost.prefill_s += part
+            pace.review(1)
+        after = [turn_s(pace.speed, sessions) for sessions in (100, 2000)]
+        assert after == pytest.approx([before[0] + longer_s, before[1]], abs=0.001)

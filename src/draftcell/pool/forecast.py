@@ -77,8 +77,12 @@ def loan_s(helper: Speed, round_trip_s: float, guests: float, round_s: float = 0
 
 
 def turn_s(server: Speed, sessions: float) -> float:
-    """What verifiers are compared by: a batch, after one turn for each session."""
-    return server.batch_s + server.late_s + sessions / server.turns_s
+    """What verifiers are compared by: a batch, after one turn for each session.
+
+    Prefill counts, as a small verifier may spend most of its time on a hub's copies. On a full one it yields to turns.
+    """
+    round_s = sessions / server.turns_s
+    return server.batch_s + server.late_s + max(round_s, min(server.stretch * round_s, ROUND_S))
 
 
 def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:

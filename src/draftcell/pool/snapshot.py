@@ -68,6 +68,7 @@ class Snapshot:
         numbers = [(s.urgent_tokens, s.room, s.free, s.top_up, s.sessions, s.starting, s.speed.turns_s) for s in stocks]
         self.urgent, self.room, self.free, self.top_ups, others, starting, self.turns_s = np.array(numbers, float).T
         self._first_s: Floats = np.array([turn_s(speed, 0) for speed in self.speeds])
+        self._stretch: Floats = np.array([speed.stretch for speed in self.speeds])
         self.leaving: Flags = np.array([stock.leaving for stock in stocks])
         # A loan waits for two batches, and a helper that has come to expect slow ones may be twice as slow again.
         least = self.turns_s[HOME] * min(1 / 2, self.speeds[HOME].batch_s / (RESERVE_S / 4))
@@ -107,6 +108,7 @@ class Snapshot:
         On a full one, a loan travels while it would have waited anyway.
         """
         rounds_s, least_s = sessions / self.turns_s, ROUND_S * ((self.rows > HOME) & ~(self.may_host & self.staying))
+        rounds_s = np.maximum(rounds_s, np.minimum(self._stretch * rounds_s, ROUND_S))
         each_s: Floats = self._first_s + np.maximum(rounds_s, self._loans_s + rounds_s.clip(least_s, ROUND_S))
         return each_s
 

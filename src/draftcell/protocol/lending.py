@@ -31,6 +31,7 @@ class Speed(Struct, array_like=True, frozen=True, gc=False):
     late_s: Rate = 0.0  # for which work waits until the process gets to it
     turns_s: Span = 1.0  # that it can give, with no drafts
     tokens_s: Span = 1.0  # that it prefills, if it does nothing else
+    stretch: Span = 1.0  # its recent prefill over the rest of its time, once that is the greater part
 
 
 class Need(Message):

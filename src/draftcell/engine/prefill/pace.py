@@ -2,11 +2,12 @@
 
 from math import inf
 
-from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART, VerifierCost
 from draftcell.protocol.lending import Speed
 
 CHUNK_BATCHES = 2  # so that a chunk spreads a batch's fixed cost
 LEAST_CHUNK, MOST_CHUNK = 0.09, 0.3  # of the longest wait
+PART_SMOOTHING = 0.05
 TOP_UP_PART = 0.25  # of a batch's time, that one check may spend on prefill
 
 
@@ -20,6 +21,7 @@ class PrefillPace:
         self.spare_s = inf  # for prefill, that the deadlines left in the last batch
         self.brief_until = -inf  # a cell is about to move, and its turns must find no long batch running
         self._cost = cost
+        self._part = self._spent_s = 0.0  # on prefill: of its time lately, and in all
         self._needed = needed
         self._max_batch_tokens = max_batch_tokens
 
@@ -41,7 +43,8 @@ class PrefillPace:
     def speed(self) -> Speed:
         cost, batch_s = self._cost, self.batch_s
         chunk_s = min(self.chunk_s, max(self._max_batch_tokens - cost.max_batch, 1) * cost.prefill_token_s)
-        return Speed(batch_s, chunk_s * self._needed, cost.late_s, cost.turns_s, 1 / cost.prefill_token_s)
+        stretch = max(self._part / (1 - self._part), 1.0)
+        return Speed(batch_s, chunk_s * self._needed, cost.late_s, cost.turns_s, 1 / cost.prefill_token_s, stretch)
 
     @property
     def slot_tokens(self) -> float:
@@ -63,6 +66,10 @@ class PrefillPace:
     def with_checks(self) -> int:
         """The most that a cell's checks may prefill in one batch."""
         return max(min(self.chunk(min(self.spare_s, self.chunk_s)), self._max_batch_tokens // 4), self.top_up)
+
+    def review(self, elapsed_s: float) -> None:
+        part, self._spent_s = (self._cost.prefill_s - self._spent_s) / elapsed_s, self._cost.prefill_s
+        self._part += PART_SMOOTHING * (min(part, TURNS_PART) - self._part)
 
     def be_brief(self, now: float) -> None:
         self.brief_until = now + LONGEST_WAIT_S

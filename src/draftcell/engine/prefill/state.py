@@ -76,4 +76,5 @@ class Prefill:
             self.cache.sweep(now)
             if self.needed:
                 self.budget.refresh(now)
+                self.pace.review(REFRESH_EVERY_S)
                 self.cache.token_s = 1 / prefill_rate(self.pace.speed, 0)
