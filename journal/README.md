@@ -63,6 +63,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [What a turn costs, and what Python allows](cost-of-a-turn.md)
 - [Runs: one turn for several batches](runs.md)
 - [A hub: workers, and one owner of the verifier](hub.md)
+- [Why `hub-lost` falls short](two-hubs.md)
 - [CPU in admission](cpu-in-admission.md)
 - [Heirs that are short of CPU](heirs-under-load.md)
 - [Shedding work when CPU is short](shedding.md)

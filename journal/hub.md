@@ -209,7 +209,7 @@ The simulator charges for none of that, and gave 66,700. So the goal of 65,000 n
 | That, with rounds of two batches; of one | 56,440; 57,403 | 55,475 |
 | That change and no price on messages, after the pool had changed; with rounds of two | 53,678; 53,641 | 53,391 |
 
-Rounds of one batch had earlier given 52,967 against 54,769, on a busier host, and cost a tenth more CPU. No gain came twice, so none of these was kept.
+Rounds of one batch had earlier given 52,967 against 54,769, on a busier host, and cost a tenth more CPU. No gain came twice, so none of these was kept. [A later study](two-hubs.md) has more.
 
 ## At full length
 
@@ -236,7 +236,7 @@ It had 3,662 refusals, 13 of them before the fault. The crowd ran 4 ms late at p
 ## What is still short
 
 - **`hub`** meets its goal only on a quiet host. A batch lasts 10 ms and only one may be queued, so any longer stall of the parent idles the verifier. With 12% and 26% of the CPU withheld, it was 89% and 67% busy.
-- **`hub-lost`** is a sixth short of its goal, and **CPU** is about 60 µs a token, against 40.
+- **`hub-lost`** is [about a tenth short](two-hubs.md) of its goal, and **CPU** is about 60 µs a token, against 40.
 - **A tiny cache** still [costs workers a tenth or more](bugs/workers-with-long-prompts.md), and **two cores** [can be late](bugs/hub-on-two-cores.md).
 - **Slices** follow sessions, and not bids.
 - **The crowd** still takes [14 cores](phones-cpu.md#a-hubs-crowd).
