@@ -262,3 +262,6 @@ The released Python client of 0.4.0 was run against three real servers. It lost 
 `chaos` gives a server's work no cost while it makes faults, so it never meets a fault during [a run](runs.md) or during [shedding](shedding.md). Both were tried apart from it.
 With runs forced on, 125 of its fleets passed, of which 71 had runs. So did the safety checks of 45 fleets with slow processes, 15 of them with crashes, pauses and cuts.
 A short `strong-station` on real processes, with a crash, kept the bench's rules by both checkers.
+
+Calling on the spares (1fb887ba, cff24235) met 292 random histories on a wavering engine, in which the primary failed while standbys lacked their disks or the store. None broke a safety check or stayed dark after the repairs.
+Of 147 that were also run on the code before, three were now served during the faults. Four now had a doubt that they had not had, each with a failed primary and a standby that lacked the store.
