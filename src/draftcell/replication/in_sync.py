@@ -91,7 +91,9 @@ class InSyncSet:
         if site and {context.me.name, *self.preferred}.isdisjoint(site):  # likewise
             there = [each for each in followers.values() if each.name in site and each.stage != Stage.CALLING]
             self.preferred += [each.name for each in sorted(there, key=lambda each: each.name in self.late)[:1]]
-        spared = [each for each in starved[needed:] if each.name != context.candidates[0]]
+        # An ack that skips a standby needs the reserve that is named, and the store may be unable to name another.
+        named = [member.name for record in records for member in record.backers]
+        spared = [each for each in starved[needed:] if each.name not in (context.candidates[0], *named)]
         others = (name for name, each in followers.items() if not (each.draining or each in spared))
         self.fed = {*listed, *self.preferred, *others}
         for name in to_merge:

@@ -141,8 +141,14 @@ class Replica:
         role, election, copy, now = self.role, self.election, self.context.copy, self.context.clock.time()
         if isinstance(role, Standby) and election is not None and copy.table:
             unneeded_s = election.unneeded_s(sender, theirs, now)
-            if unneeded_s is not None and len(copy.table) and copy.outlived(theirs, unneeded_s):
+            if unneeded_s is None or not len(copy.table):
+                return
+            if copy.outlived(theirs, unneeded_s):
                 role.discard()
+            else:  # it takes only the lines that it needs, since it has had no part in the others
+                needed = {*copy.table.lines, *(wait.line for wait in theirs.waits)}
+                copy.meet({line: each for line, each in theirs.lines.items() if line in needed}, theirs.waits)
+                copy.save([])
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
         context = self.context
