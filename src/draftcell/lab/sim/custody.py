@@ -15,7 +15,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from math import inf
 
-from draftcell.lab.sim.disk import CellContents, Contents, Replies, logged
+from draftcell.lab.sim.disk import CellContents, Contents, Replies, in_step_epoch, logged
 from draftcell.lab.sim.doubts import Doubts
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
@@ -86,7 +86,7 @@ class Custody:
             texts = texts_in(held)
             owed = {name: debt for name, debt in self._ledger.debts[cell].items() if debt.met_by(texts.get(name))}
             for folder in (folder for folder in (contents, *others) if owed and cell in folder):
-                texts, epoch = texts_in(folder[cell]), _in_step_epoch(folder[cell])
+                texts, epoch = texts_in(folder[cell]), in_step_epoch(folder[cell])
                 owed = {
                     key: debt for key, debt in owed.items() if epoch < debt.epoch or not debt.met_by(texts.get(key))
                 }
@@ -212,11 +212,6 @@ class Custody:
             self.differs(session, Harm.LOST, f"{what} with {len(text)} {tokens}")
         else:
             self.differs(session, Harm.WRONG, f"{what} with other tokens in place {tokens}")
-
-
-def _in_step_epoch(contents: CellContents) -> int:
-    """A deposed primary may have made the same tokens by itself, without syncing those that were acknowledged."""
-    return max((standing.progress[0] for standing in logged(contents.entries, Standing)), default=0)
 
 
 def _reached(contents: CellContents) -> Progress:

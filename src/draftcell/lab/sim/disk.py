@@ -120,6 +120,11 @@ Contents = dict[int, CellContents]
 ERASURES = -1  # their file is kept in the place of a cell, so backups and wipes carry it
 
 
+def in_step_epoch(contents: CellContents) -> int:
+    """A deposed primary may have made the same tokens by itself, without syncing those that were acknowledged."""
+    return max((standing.progress[0] for standing in logged(contents.entries, log_format.Standing)), default=0)
+
+
 class Write(NamedTuple):
     cell: int
     entries: list[bytes]

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.seating.seats import CROWD
+from draftcell.lab.sim.disk import Replies, in_step_epoch
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
@@ -38,6 +39,7 @@ class Life:
     ended_by: Process | None = None  # which sent its last token, if nobody has asked for it since
     idle: int = 0
     gone: int | None = None
+    rejoined: int | None = None  # when a copy of it last caught up after missing two recoveries
     overdue: bool = False  # at the last audit. A primary needs one write to drop what it has only just met.
 
 
@@ -47,6 +49,7 @@ class Expiry:
         self._served = trial.ledger.served
         self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
         self._phones: defaultdict[int, dict[str, Life]] = defaultdict(dict)  # by cell, with the last that each was sent
+        self._stale: dict[tuple[Machine, int], set[bytes]] = {}  # the sessions of each copy that has missed two
         trial.watch.on_left.append(self._left)
         trial.watch.on_shown.append(self._shown)
         trial.watch.on_wanted.append(self._used)
@@ -55,6 +58,7 @@ class Expiry:
         served, now, memory = self._served, self._trial.world.now, primary.folder.archive(cell).memory
         crowded = len(self._phones[cell]) > CROWD  # a crowd that falls silent keeps its seats for longer
         seated_s = SEATED_S + crowded * self._trial.fleet.retention_s / 2
+        self._note_stale_copies(cell)
         for session, life in self._lives[cell].items():
             if life.used_at is not None:
                 life.idle, life.last_run = served.next_slot(cell), len(self._trial.watch.recoveries[cell])
@@ -75,6 +79,18 @@ class Expiry:
             elif all(runs) and session not in self._trial.erased:
                 life.gone = served.next_slot(cell)
 
+    def _note_stale_copies(self, cell: int) -> None:
+        """Two recoveries can leave two copies with ages that nothing orders, so the age starts again when they meet."""
+        epochs, lives = sorted(self._trial.watch.recovered_in[cell]), self._lives[cell]
+        for machine in self._trial.machines.values() if len(epochs) > 2 else ():  # the first is the founding
+            held, contents = self._stale.pop((machine, cell), set()), machine.folder.contents.get(cell)
+            epoch = in_step_epoch(contents) if contents else 0
+            if epoch < epochs[-2]:
+                self._stale[machine, cell] = set(Replies(contents).texts)
+            elif epoch >= epochs[-1]:
+                for session in held & lives.keys():
+                    lives[session].rejoined = self._served.next_slot(cell)
+
     def _saw_it_gone(self, cell: int, life: Life, pasts: list[int]) -> bool:
         """A primary may expire a session, and die before any other server hears."""
         if (gone := life.gone) is None:
@@ -92,6 +108,8 @@ class Expiry:
             trial.excused[Excuse.TIME_FORGOTTEN].add(session)
         elif life.first_run < life.last_run < len(recoveries):
             trial.excused[Excuse.USED_IN_TWO_RUNS].add(session)
+        elif life.rejoined is not None and served.steady_s(cell, life.rejoined) <= due_s:
+            trial.excused[Excuse.RECOVERIES_MISSED].add(session)
         else:
             return True
         return False

@@ -66,6 +66,7 @@ class Watch:
         self.checks = 0
         self.erased = erasures.exposed  # so no disk need hold them
         self.recoveries: defaultdict[int, list[int]] = defaultdict(list)  # by cell: its next served slot at each
+        self.recovered_in: defaultdict[int, set[int]] = defaultdict(set)  # and their epochs, even if none was served
         self.emptied: set[tuple[int, Process]] = set()  # by an operator, while that cell was out of its fleet file
         self.listeners: list[Callable[[Machine, ToPhone], object]] = []
         self.on_shown: list[Callable[[Machine, Hello, bytes, Admit | Ack], object]] = []  # with the session
@@ -247,8 +248,10 @@ class Watch:
         anew = record.quorum or before is None or record.primary not in (before.primary, *before.backers)
         taken = before is not None and record.epoch != before.epoch
         unvouched = taken and record.skips and self._running().isdisjoint(record.backers)  # it has only disks to go by
-        if (anew or unvouched) and self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
-            self.recoveries[cell].append(self._served.next_slot(cell))
+        if anew or unvouched:
+            self.recovered_in[cell].add(record.epoch)
+            if self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
+                self.recoveries[cell].append(self._served.next_slot(cell))
         older = before is not None and before.newer_than(record) and self._cluster.store.tampered
         if before is not None and older and self._outdated(cell, record, before):
             return  # it landed on a rolled-back record, and vouches for no more than that one did

@@ -1,0 +1,29 @@
+"""A copy that has missed recoveries may start a session's age again. The judge excuses that, and no more."""
+
+import pytest
+from sim.test_expiry_by_line import ask_and_leave, holders
+from sim.test_storm_checks import in_custody
+
+from draftcell.lab.sim.findings import Excuse
+from draftcell.lab.sim.world import ViolationError
+
+
+@pytest.mark.parametrize(("missed", "counted_from_s"), [(1, 0), (2, 10)])
+def test_overdue_text_is_excused_for_one_retention_after_two_missed_recoveries(monkeypatch, missed, counted_from_s):
+    sim, _ = in_custody(retention_s=15)
+    monkeypatch.setattr("draftcell.sessions.lines.marks_of", lambda lines: {})
+    ask_and_leave(sim)
+    sim.run_for(1)
+    start = sim.faults.inject("kill", sim.machines["s2"])
+    for _ in range(missed):
+        sim.faults.inject("power_cut")()
+        sim.run_until(sim.serving, 10, "a recovery")
+        sim.run_for(0.5)
+    since_s = sim.now_s
+    sim.run_for(10)
+    assert "s2" in holders(sim)
+    start()
+    with pytest.raises(ViolationError, match="which nobody has used"):
+        sim.run_for(30)
+    assert 15 < sim.now_s - since_s - counted_from_s < 23
+    assert bool(sim.excused[Excuse.RECOVERIES_MISSED]) == (missed > 1)
