@@ -65,6 +65,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A program that read the data folder stopped expired text from being deleted](../frames.md) | fixed | the review of 0.4.0 |
 | [One sick helper ended good replies](sick-helper-ends-good-replies.md) | fixed | the tester of expiry, and the tester of the clients |
 | [A drained server kept expired text, and a removed cell's text came back](copies-that-nobody-expired.md) | fixed | the review of 0.3.0, and for the second case the simulator's random faults |
+| [A starved server that was sent no writes stopped acks, and kept expired text](starved-server-is-left-unfed.md) | fixed | a review of shedding |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | fixed | the tester of expiry |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed | the fourth testers of the core and of the operator's tools |
