@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been eleven checks, and [the eleventh](#the-eleventh-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been twelve checks, and [the twelfth](#the-twelfth-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,65 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
+
+## The twelfth check, of 0.5.0
+
+Its first pass ran while main moved, from b7d6195d to 83dce607. It took the rows that the eleventh had skipped or found broken, and put 0.4.0's real clients through [`Wait`](bugs/running-reply-is-refused.md) for the first time.
+No run had a wrong, changed, lost, revived or leaked token.
+
+| Rows | Verdict |
+| --- | --- |
+| P78 | `apply` held in run 202 and on 20 servers. `restart` was **broken** on those 20, which were short of CPU; see below. |
+| P77 | Held in run 202, and on 20 servers with one dead |
+| P30 | **Broken** in run 204 by nine [moves across a split](bugs/move-to-a-cell-that-is-cut-off.md), which went on within 0.6 s of its end. Held for relays and other moves. |
+| P31 | Late in run 203 by up to 0.41 s, with cold caches, while the check lagged by 0.74 s. Held in runs 201, 202, 204 and 205. |
+| P76 | Held for text, and for a cut. **Broken** when the site restarts during one, [as before](bugs/cold-caches-after-a-power-cut.md): seven phones were up to 1.05 s late in run 205, with no lag. |
+| P36 | **Broken** in run 203 by [one wait of 2.23 s](bugs/planned-moves-over-budget.md) during a drain. That phone had asked on five links, which passed its seat around. |
+| P32 | Held on real processes. **Broken** in the simulator by [a move that was given up](bugs/held-move-stops-the-reply.md), which was suspected from reading the code. Fixed by ee188fba. |
+| P38, P72, P74 | Held in run 201. The corpus was not reloaded. |
+| P15 | Held for 32 replies of SmolLM2-135M, across a failover |
+| P60 | Held, once two plants were mended. One had paused the servers before the run began. The other took shares away for 0.2498 s, and `check` allows 0.25 s for a message's flight. |
+| P55 to P57, P66 to P68, P79 | Held in four storms, with 50,460 checks of a session against the read-back. Two also had 20 phones of 0.4.0, which were shown 294,436 tokens. |
+| P14, P47 to P52, P59, P80 | Held in single cases at b0f91f2d |
+| Others | Only as the five runs below judge them |
+
+| Run | Commit | Layout | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 201 | b7d6195d | `provider` | 10 | Held | 164,996 | 488 / 0 |
+| 202 | a6ef15d5 | `models` | 4 | Two alarms of `floor`, for up to 0.21 s. The one that was read took a challenge's `Admit` for a seat, for a reply whose model was gone. | 439,048 | 120 / 0 |
+| 203 | 2317b6a1 | `full-pool` | 5 | **Broken**: P36. Lagged. | 95,618 | 209 / 0 |
+| 204 | 991a7140 | `network` | 8 | **Broken**: P30. Also, a phone that had hung up lost its seat 0.14 s early, since its last message came on another link. | 767,715 | 0 / 105 |
+| 205 | 991a7140 | `site` | 4 | **Broken**: P76 | 109,468 | 0 / 0 |
+
+A fifth storm ended early with two alarms. It killed an engine while its server was starting, so that server exited with a message, and the storm did not start it again.
+
+### Real clients of two releases
+
+`cases/apps.py` runs the Python library, the JavaScript client under Node.js and the gateway, each of 0.4.0 and of this release. In ten runs the libraries were shown 172,098 tokens, all exact, and only erased riders got an error.
+These are the longest waits of any of the three. The gateways did not move.
+
+| Case | Commit | 0.4.0's clients | This release's |
+| --- | --- | --- | --- |
+| The primary pauses | 83dce607 | 0.51 s | 0.51 s |
+| A drain | 83dce607 | 0.34 s | 0.34 s |
+| A power cut, from the repair | 83dce607 | 1.89 s | 1.86 s |
+| A doubt of 54 s, from the missing server's start | 83dce607 | 2.46 s | Served throughout |
+| A doubt that outlasts a retention of 30 s | b0f91f2d | Went on about 36 s after the restart | Served throughout |
+| A move that is held for over 32 s, from the repair | b0f91f2d | 0.59 s | 0.56 s |
+
+Rows of 83dce607 had cores of their own. At a load average of 70, the same power cut took 7.2 s and then 4.2 s, and the doubt's end 5.5 s and then 2.8 s.
+Two live apps with one session each got every token, and waited 0.63 s at most. With four, the text was still exact and nearly as fast, but an app waited up to 3.3 s for the seat.
+
+### An operator's jobs
+
+`benchmarks/jobs.py` ran at b0f91f2d, cut down to 20 servers and 220 phones, with one server dead. The fleet used about five of its six cores, besides each start. A second checker, which shares no code with the first, agreed on both runs.
+
+| Job | Took | Replies | Result | The load's lateness at p99 |
+| --- | --- | --- | --- | --- |
+| `switch-model`, which restarts every server | 264 s | 3,382 | Held. The longest wait was 1.73 s. | 0.19 s |
+| `apply`, then `restart` | 4.7 s; 13 of 19 servers in 165 s, when the shortened run ended | 1,720 | **Broken**: 29 waits of up to 3.61 s, from 106 s on. Of 61 handovers, 36 were for [lack of CPU or for stalls](bugs/starved-servers-in-a-metro.md). | 0.31 s |
+
+On shared cores, the 20 servers did not start within 90 s, nor the real model within 40 s in three tries.
 
 ## The eleventh check, of 0.5.0
 
