@@ -67,14 +67,14 @@ On 60 uneven fleets from seed 6100000, this and the changes above took goodput f
 In 9700015 a slow station had two sessions at home and two on helpers. Hosted sessions earned seats only once they were there, so a full home let no more start. One seat more was not enough, since the waiting prompts were too long to start on a helper.
 They now may, while the home is full and the pool is roomy (b7d6195d).
 
-In 9700638 batches take 120 ms, so no helper may host, and none of nine replies ends for 15 s. The forecast cannot cover a tenth, so it is refused, and the checker calls the cell dark.
+In 9700638 batches take 120 ms, so no helper could host, and none of nine replies ended for 15 s. I thought that the forecast could not cover a tenth, but [it can](bugs/long-replies-keep-a-cell-dark.md).
 
 ## Fresh fleets
 
 Of 243 uneven fleets from seed 6300000, on a slightly earlier form of these rules, three had dark cells of that last kind: 6300133, 6300219 and 6300244.
 At b7d6195d, 194 more from 6500000 and 6700000 kept every promise. So did all but one of 81 plain ones from 6600000. No wait or resume was late in any.
 
-In 6600019 the checker found three tokens in a cache that no listed batch had added. It does at 07afceb4 too. That verifier had hung, so a trial batch may have left them. I did not trace it.
+In 6600019 the checker found three tokens in a cache that no listed batch had added. [A trial batch had left them](bugs/batch-behind-a-trial-batch.md).
 
 Simulated once each at about eb1fab62, `full-heirs`, `helper-lost`, `crowd-asks`, `slow-verifier` and both trains kept every promise. Their longest wait that is allowed 2 s was `helper-lost`'s 1.71 s, against 1.80 at 07afceb4.
 

@@ -10,6 +10,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
+| [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | partly fixed | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
@@ -39,6 +40,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | [merged](starved-servers-in-a-metro.md) | the review of 0.3.0 |
 | [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | fixed | [the twelfth check of the promises](../promise-checks.md) |
 | [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
+| [A batch ran with a trial batch's text still in the cache](batch-behind-a-trial-batch.md) | fixed | [random fleets](../quiet-pools.md#fresh-fleets) |
 | [One stalled disk kept a cell dark](stalled-disk-keeps-a-cell-dark.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [`chaos` excused the states in which the worst bugs lived](chaos-excused-the-worst-states.md) | fixed | the review of 0.3.0 |
 | [A successor expired sessions before it had heard of a longer retention](successor-closes-lines-too-soon.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |

@@ -17,6 +17,7 @@ from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.visitors import App
+from draftcell.pool.forecast import MARGIN, hosting, hosting_slack_s
 from draftcell.pool.risks import helpers_lost
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Request
@@ -117,4 +118,29 @@ def test_a_slow_station_whose_own_seats_are_taken_seats_long_prompts_on_helpers(
     sim.run_for(9)
     assert cached.service(sim).scheduler.running == 5
     sim.faults.inject("pause", sim.machines["s1"])
+    sim.conclude()
+
+
+@pytest.mark.parametrize(
+    "batch_ms",
+    [
+        120,
+        pytest.param(
+            160, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="long-replies-keep-a-cell-dark.md")
+        ),
+    ],
+)
+def test_a_cell_whose_seats_stay_taken_by_long_replies_seats_more_on_slow_helpers(batch_ms):
+    verifier = {"max_batch": 2, "fixed_ms": batch_ms, "prefill_token_ms": 1, "cache_tokens": 50_000}
+    sim = fleet(verifier, {"cell": 0, "count": 12, "reply_tokens": 1000}, 1, 1, servers=5, lend=True)
+    sim.run_for(9)
+    scheduler = cached.service(sim).scheduler
+    assert scheduler.running < 12 and not scheduler.placement.away
+    sim.run_for(7)
+    assert scheduler.running == 12
+    speed, placement = scheduler.placement.slowest_host, scheduler.placement
+    after_s, prefill_s = hosting(speed, speed, least_s=placement.least_hosting_s)
+    assert after_s + prefill_s / MARGIN == pytest.approx(hosting_slack_s(speed, speed))
+    host = max(cached.service(sim).helpers.up(), key=lambda helper: helper.sessions)
+    sim.faults.inject("pause", sim.machines[host.name])
     sim.conclude()

@@ -330,8 +330,8 @@ class Service:
         homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
         reserve, on_site = record.reserve is not None, record.site[:1] == (me,)
         tokens_s = self.goodput_tokens_s() / max(self.scheduler.running, 1)
-        strained = self._resources.cost.cpu.strain > 1 / 2
-        return Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site, strained)
+        strained, shut = self._resources.cost.cpu.strain > 1 / 2, self.scheduler.meter.out_of_turns
+        return Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site, strained, shut)
 
     def _among_engines(self) -> engines.Reach:
         resources = self._resources

@@ -118,6 +118,11 @@ class CellMeter:
             self.limits[self.limit] += 1
             self._shut[self.limit] += 1
 
+    @property
+    def out_of_turns(self) -> bool:
+        """A request has been refused for want of turns, and none admitted since."""
+        return Limit.TURNS in self._shut
+
     def shut(self) -> str:
         """A sentence for the log, once in each spell in which every new request has long been refused."""
         if not self._shut or self.full_at < self._shut_at + PROMISED_RESUME_S:

@@ -18,7 +18,8 @@ MARGIN = 0.8  # of any estimate, that is counted on
 STEPS = 5  # at which a turn waits for the process: its draft, its batch, its verdict, its write and its ack
 ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
-LEAST_HOSTING_S = 0.45  # with less, a helper could keep up with neither the turns nor the copies
+LEAST_HOSTING_S = 0.45  # with less, early turns and copies take much of a helper's time
+SHUT_HOSTING_S = LEAST_HOSTING_S / 2  # which is worth it only to a cell that would otherwise admit nobody
 
 
 class Loss(NamedTuple):
@@ -53,18 +54,18 @@ def hosting_slack_s(host: Speed, heir: Speed) -> float:
     return slack_s(heir, HELPER_LOST, 2 * (host.batch_s + host.chunk_s + host.late_s))
 
 
-def may_host(host: Speed, heir: Speed) -> bool:
+def may_host(host: Speed, heir: Speed, least_s: float = LEAST_HOSTING_S) -> bool:
     """If not, a helper checks a session alone only because the session's own verifier is lost, leaving or full."""
-    return hosting_slack_s(host, heir) >= LEAST_HOSTING_S
+    return hosting_slack_s(host, heir) >= least_s
 
 
-def hosting(host: Speed, heir: Speed, round_s: float = 0.0) -> tuple[float, float]:
+def hosting(host: Speed, heir: Speed, round_s: float = 0.0, least_s: float = LEAST_HOSTING_S) -> tuple[float, float]:
     """For sessions that only a helper can check: the wait at which a turn is sent, and the prefill that they may need.
 
     The wait gets less of the slack, since early turns cost less than copies. A full helper has no quicker pace than its
     own round, so that takes from the prefill. A batch's time of it is left, since copies always trail their texts.
     """
-    left_s = max(hosting_slack_s(host, heir), LEAST_HOSTING_S)
+    left_s = max(hosting_slack_s(host, heir), least_s)
     after_s = max(MARGIN * left_s / 2.5, min(round_s, ROUND_S) - 2 * host.batch_s)
     return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
 

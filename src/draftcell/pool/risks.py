@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, MOVE_S, failover_s, hosting, hosting_slack_s, prefill_rate
+from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, hosting_slack_s, prefill_rate
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
@@ -131,18 +131,18 @@ def planned_move(pool: Snapshot, heirs: Flags) -> Risk:
 
 def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
     """By row, but for those that are leaving, whose texts are on their way. A site's loss of all is under HOME."""
-    risks, holder = {}, np.where(pool.leaving[pool.host], HOME, pool.host)
+    risks, holder, least_s = {}, np.where(pool.leaving[pool.host], HOME, pool.host), pool.least_hosting_s
     held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(pool.rows))
     little = pool.speeds[HOME].chunk_s * min(sorted(pool.rates * pool.staying)[-2:])  # as on most of a wide pool
     for row in np.flatnonzero(held * pool.caches > little).tolist():
-        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row])
+        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row], least_s)
         able = ~pool.barred[:, (holder == row) & pool.barred[HOME]].all(axis=1)  # for another engine, even unlent
         heirs = (pool.staying | able & ~pool.leaving) & (pool.rows != row)
         risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
     if len(risks) > 1 and 4 < np.count_nonzero(pool.staying) <= NARROW:
         # Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least.
         worst = sorted(risks, key=lambda row: -risks[row].prefill_s)[:2]
-        most_s = min(max(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]), LEAST_HOSTING_S) for row in worst)
+        most_s = min(max(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]), least_s) for row in worst)
         heirs, inherited = risks[worst[0]].heirs & risks[worst[1]].heirs, int(pool.running[worst].sum())
         both = Risk(pool, np.isin(holder, worst), heirs, most_s, MARGIN * most_s, inherited)
         risks |= {row: max(risks[row], both, key=lambda risk: risk.prefill_s / risk.most_s) for row in worst}

@@ -7,7 +7,7 @@ import numpy as np
 
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
-from draftcell.pool.forecast import ROUND_S, loan_s, may_host, prefill_rate, turn_s
+from draftcell.pool.forecast import LEAST_HOSTING_S, ROUND_S, SHUT_HOSTING_S, loan_s, may_host, prefill_rate, turn_s
 from draftcell.protocol.lending import Stock
 
 HOME, NOWHERE = 0, -1
@@ -27,6 +27,7 @@ class Surroundings:
     reserve: bool  # the cell has one, so a single standby can take over
     on_site: bool  # it goes on if it is cut off, and so must be able to lose all of its helpers
     strained: bool = False  # its process nearly fills a core
+    shut: bool = False  # for want of turns, it has long refused every newcomer
 
 
 @dataclass
@@ -96,11 +97,20 @@ class Snapshot:
         return float((self.sessions + 1) @ self.staying / max(np.floor(ROUND_S * self.turns_s) @ self.staying, 1))
 
     @cached_property
+    def least_hosting_s(self) -> float:
+        """The slack that a helper's loss must leave."""
+        needed = self.cell.shut and not self._hosts(LEAST_HOSTING_S).any() and self._hosts(SHUT_HOSTING_S).any()
+        return SHUT_HOSTING_S if needed else LEAST_HOSTING_S
+
+    @cached_property
     def may_host(self) -> Flags:
         """By choice: some other verifier could make up for its loss in time. With no caches, offered slots do more."""
+        return self._hosts(self.least_hosting_s)
+
+    def _hosts(self, least_s: float) -> Flags:
         speeds, staying = self.speeds, np.flatnonzero(self.staying & self.caches).tolist()
         heirs = sorted(staying, key=lambda row: speeds[row].batch_s + speeds[row].late_s)[:2]
-        return np.array([any(may_host(speeds[row], speeds[h]) for h in heirs if h != row) for row in self.rows])
+        return np.array([any(may_host(speeds[n], speeds[h], least_s) for h in heirs if h != n) for n in self.rows])
 
     def turn_s(self, sessions: Floats) -> Floats:
         """With so many on each. A helper that may not host by choice counts as full, so it only relieves a fuller.

@@ -15,7 +15,7 @@ from draftcell.engine.limits import Limit, Thinning
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import AT_ONCE
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
-from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, failover_s
+from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHUT_HOSTING_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
 from draftcell.pool.risks import Risk
 from draftcell.pool.snapshot import HOME, Surroundings
@@ -187,6 +187,8 @@ class Guard:
         if not helpers.heard_all(now) and (placement.away or not placement.texts) and (around.lenders or hosts):
             return
         helpers.changed = placement.homeless = False
+        eased = self.hosted and placement.least_hosting_s == SHUT_HOSTING_S  # until the last of those guests has gone
+        around.shut = eased or (around.shut and self.roomy and now > self._admitted_at + SEAT_KEPT_S)
         survey = Survey(placement, helpers.up(), around, self._successor * (now < self._wanted_at + MOVE_S), now)
         self._latest = survey, plan = survey, make_plan(survey.pool)
         self.move_s, self.outgrown = plan.move.prefill_s, plan.outgrown
@@ -224,6 +226,7 @@ class Guard:
                 helper.poll_at = now  # it may be waiting to stop, or about to stand for election
             helper.sessions, helper.cold = sessions, bool(plan.slow[row])
         placement.invited = list(compress(survey.helpers, plan.invited[1:]))
+        placement.least_hosting_s = pool.least_hosting_s
         hosts = (pool.speeds[row] for row in np.flatnonzero(pool.hosted).tolist() if row != HOME)
         placement.slowest_host = max(hosts, key=lambda speed: speed.batch_s + speed.late_s, default=pool.speeds[HOME])
         lacking, home = pool.cold[pool.host, pool.columns] * pool.admitted, pool.speeds[HOME]

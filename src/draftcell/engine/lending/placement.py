@@ -21,7 +21,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
 from draftcell.engine.seating.seat import Turn
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import hosting, turn_s
+from draftcell.pool.forecast import LEAST_HOSTING_S, hosting, turn_s
 from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Rank, Stock
@@ -65,6 +65,7 @@ class Placement:
         self.homeless = False  # some text has no host
         self.invited: list[Helper] = []  # where new sessions may start, besides at home
         self.slowest_host = prefill.pace.speed  # of the helpers that check its sessions, or else this server
+        self.least_hosting_s = LEAST_HOSTING_S  # see `Snapshot`
         self.own = NO_STOCK  # this verifier, whose `sessions` are those of other cells
         self.cached_at: dict[bytes, Cached] = {}  # of riders who are moving in, or whom the last primary handed over
         self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
