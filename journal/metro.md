@@ -197,3 +197,8 @@ It ran at f048d4ad with seed 2, on 247 machines with 1,323 cores, for 246 core-h
 The hosts were kinder and the crowd more punctual, so not all of the gain is the product's. But of the cells whose home lost over 60%, eight of ten had been late, and now none of fourteen was.
 
 Five cells were late. One had 783 phones, and ran on a hub that had inherited it from a dead one. That hub's writes took up to 0.5 s for two seconds, and all four refusals came then. Three of the others had sound homes beside starved neighbours.
+
+## A third time
+
+The question is whether the last five cells now keep their 2 s. Since the second run, a server sheds other cells' work sooner, a very late helper counts as lost, a dropped standby waits before it is listed again, and a repeated ask is never refused.
+None of that has run on hosts that really withhold CPU, and all of it could start moves or copies across a fleet of this size.
