@@ -119,6 +119,16 @@ def test_a_cell_is_slow_to_return_to_a_home_that_it_overloaded():
     sim.conclude()
 
 
+def test_a_cell_soon_returns_to_a_home_that_it_left_for_a_few_long_stalls():
+    sim = running(LONG, fixed_ms=100, for_s=2)
+    home = sim.primary()
+    in_bursts(sim, [home], 0.7, 0.05, for_s=1.5)
+    sim.run_until(lambda: sim.primary() is not home, 2, "a handover")
+    assert sim.primary().node.cells[0].service.primary.request.reason == "its process is short of CPU"
+    sim.run_until(lambda: sim.primary() is home, 15, "the return home")
+    sim.conclude()
+
+
 def test_a_swamped_heir_sees_what_one_move_gains_before_it_makes_another():
     sim = running(LONG | {"cells": 4, "count": 2}, servers=4, fixed_ms=100, hardware=SOUND, for_s=2)
     sim.faults.kill(sim.machines["s0"])

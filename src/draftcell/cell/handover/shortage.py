@@ -25,7 +25,7 @@ class Shortage:
         self._faltering, self._overloaded = Probation(), Probation(*OVERLOADED_S)
 
     def gave_up_a_cell(self, now: float) -> None:
-        self._overloaded.faltered(now)
+        self._falter(now, loaded=True)
         self.swamped_s = -PROMISED_WAIT_S  # for its backlog to clear, before another goes
 
     def tick(self, now: float, elapsed_s: float, seats: int, guests: int) -> None:
@@ -35,9 +35,12 @@ class Shortage:
         self._strain_s = min(max(self._strain_s + min(elapsed_s, LATE_S) * strain, 0.0), PROMISED_WAIT_S)
         strained = strain > 0 and self._strain_s > ANSWER_S
         if stalls.stalling or strained or (self.starved and stalls.lost_s > ANSWER_S):
-            self._faltering.faltered(now)
-            if seats and stalls.late_s > FULL_AT_S and stalls.longest_s < ANSWER_S:
-                self._overloaded.faltered(now)
+            self._falter(now, loaded=seats > 0 and stalls.late_s > FULL_AT_S)
         self.starved = now < max(self._faltering.until, self._overloaded.until)
         swamped = (self.starved and stalls.lost_s > LATE_S) or stalls.late_s > FULL_REST_TO_S
         self.swamped_s = (self.swamped_s + elapsed_s) * swamped
+
+    def _falter(self, now: float, loaded: bool) -> None:
+        self._faltering.faltered(now)
+        if loaded and self._stalls.longest_s < ANSWER_S:
+            self._overloaded.faltered(now)
