@@ -117,7 +117,7 @@ class Borrower:
         """Those that are nearly due go along, so that a helper's sessions fall into step and share their messages."""
         placement, waits_s = self._scheduler.placement, self._scheduler.controller.waits_s(now)
         own = placement.prefill.pace.speed
-        after_s, _ = hosting(placement.slowest_host, own, least_s=placement.least_hosting_s)
+        after_s, _ = hosting(placement.slowest_host, own, 0.0, placement.least_hosting_s)
         waits_s = np.where((placement.unserved | self._helpers.leaving) & (waits_s >= 0), inf, waits_s)
         for number in set(placement.host[placement.hosted & (waits_s > after_s)].tolist()):
             helper = self._helpers.numbered[number]
