@@ -2,11 +2,11 @@
 
 ## The problem
 
-[The last attempt](cheap-turns.md) left four goals unmet, and had rejected every change of structure on paper. This one built those changes and measured each alone. **One gained much, and the goals are still unmet.**
+[The last attempt](cheap-turns.md) left four goals unmet, and had rejected every change of structure on paper. This one built those changes and measured each alone. One gained much, but met no goal. [Runs](runs.md) have since met the first, and **the other three are still unmet.**
 
 | | Goal | Reached |
 | --- | --- | --- |
-| `strong-station` | 28,000 tokens/s | 24,533 to 27,067. In earlier sittings, 22,000 to 24,200, from 19,400. |
+| `strong-station` | 28,000 tokens/s | 29,323 to 29,843 with runs, and 24,533 to 27,067 before. In earlier sittings, 22,000 to 24,200, from 19,400. |
 | `hub`, all of the server's processes | 40 µs a token | 63, in one shortened run at 8deea9e5 |
 | `rush-hour`, likewise | 25 µs a token | 47 to 54 |
 | `network`'s busiest server | 20% of a core | [34 to 35%](even-prices.md#on-real-processes) before its faults, and 39% with timers in its stages |
@@ -20,7 +20,7 @@ The last runs alternated with 0.4.0 on a host that withheld about 2% of the CPU 
 | `rush-hour`, tokens/s | 6,245; 6,239; 6,250 | 6,212; 6,198; 6,206 |
 | Its server's µs a token | 53.9; 55.5; 53.5 | 51.1; 46.6; 54.3 |
 
-The median of `strong-station` is 8% higher, but the new code lost the third pair. The short `rush-hour` gave 0.5 to 0.7% less in every pair.
+The median of `strong-station` is 8% higher, but the new code lost the third pair. The short `rush-hour` gave 0.5 to 0.7% less in every pair, [for its higher floor](rate-floor.md#what-it-costs-rush-hour).
 These runs also passed a checker that shares no code with the bench's. Only the bench's own judged those below, and it found every promise kept.
 
 ## How it was measured
@@ -87,7 +87,7 @@ Percent of a core in the process that runs the cell, at 71a0f670 or just after. 
 
 A turn is about 3,400 bytecodes on three servers, and no function has a tenth of them. Memory costs as much as they do: on the Xeon, following a pointer took 47 to 70 ns in a loop, and 160 to 230 ns after a nap of 20 ms, as if the caches had been emptied.
 
-- **`strong-station`** gives 30,400 tokens/s when computing is free, from 23,500 turns. Most turns are bare, so goodput follows their number, and 28,000 needs a turn to be about 15% cheaper than in the best run. Compiling would probably reach that.
+- **`strong-station`** gives 30,400 tokens/s when computing is free, from 23,500 turns. Most turns are bare, so goodput follows their number, and 28,000 needs a turn to be about 15% cheaper than in the best run. Compiling would probably have reached that. [Runs](runs.md) did it with a quarter of the turns. Of the 89% of a core that is left on the Xeon, the stand-in, new requests and the runs' steps take 13 each, and reading drafts 9.
 - **`rush-hour`** may take 15.5% of a core. The front, the writer and the stand-in take 13.7%, so the rest would have to be fourteen times as cheap.
 - **`hub`** may take 2.86 cores at 71,500 tokens/s. Its fronts, verifier and writers take 1.71, so its workers would have to go from 2.79 to 1.15.
 - **`network`** spends over half of its CPU on ticks, reviews and 83 writes a second, and about a sixth on turns. Free turns would leave it near 30%.
