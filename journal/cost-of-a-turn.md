@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | `strong-station` | 28,000 tokens/s | 29,323 to 29,843 with runs, and 24,533 to 27,067 before. In earlier sittings, 22,000 to 24,200, from 19,400. |
 | `hub`, all of the server's processes | 40 µs a token | 63, in one shortened run at 8deea9e5 |
-| `rush-hour`, likewise | 25 µs a token | 47 to 54 |
+| `rush-hour`, likewise | 25 µs a token | 49 to 58 |
 | `network`'s busiest server | 20% of a core | [34 to 35%](even-prices.md#on-real-processes) before its faults, and 39% with timers in its stages |
 
 The last runs alternated with 0.4.0 on a host that withheld about 2% of the CPU at most. Both scenarios were cut to 34 s and ran side by side, `strong-station` on 18 cores and `rush-hour` on 14. The load ran at most 4 ms late at p99.

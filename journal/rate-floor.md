@@ -60,3 +60,29 @@ A seat cannot be taken back. It now starts from bare turns and counts only the t
 ## The default in 0.5.0
 
 The floor is 6 tokens/s where the mean rate of all who share the cell's verifiers is 8.5 or more. Under a mean of 7.5 it is 2, or up to 5 where that costs under 1% of the goodput.
+
+## What it costs `rush-hour`
+
+Short runs of `rush-hour` gave 0.6% less than on 0.4.0. I looked for a slip in the code, but it is this floor. Simulated at 07afceb4, on three seeds:
+
+| Floor | Tokens/s | Slowest 5% |
+| --- | --- | --- |
+| As in 0.4.0 | 6,330; 6,417; 6,479 | 4.8 |
+| 5.6 | 6,297; 6,394; 6,452 | 5.2 |
+| 6 | 6,283; 6,377; 6,427 | 5.5 |
+
+In a shorter run, the riders under 5 tokens/s went from 18% to 2%. The floor stays at 6, since a metro's slowest 5% get only 5.15 with it. These were tried to win the rest back:
+
+| Change | Result |
+| --- | --- |
+| Credit against the floor for 6 s, or debts for only 0.5 s | Up to 0.1% more, and the slowest 5% lost 0.2 tokens/s, as with a lower floor |
+| Other values for optimism, a draft's expected wait, the ramp of a due bid, the length of top-ups and the longest wait | Under 0.1% more |
+| Top-ups that are worth 0.05 tokens, and not 0.12 (cb8b211c) | 0.25% more, for 21% more messages. Not kept, as every goal for CPU is missed. |
+| A long read of the phones begins twice as early (9b38aaa0) | The verifier idled 0.19% of the time and not 0.54%, in spells of one real run on a Xeon. Kept. |
+
+At full length, side by side on a quiet 32-core AMD EPYC virtual machine, every promise held and every run passed the goal of 6,200. It is still 0.4% under 0.4.0.
+
+| | 6b1ba53 | 5920caa1 |
+| --- | --- | --- |
+| Tokens/s | 6,260; 6,269; 6,267 | 6,233; 6,236; 6,244 |
+| The server's µs a token | 61; 55; 53 | 58; 52; 49 |

@@ -67,7 +67,17 @@ Fillers' orders were a trap. A late process has long turns, so more phones seem 
 
 The margin is about a sixth of a core. An hour earlier that kind of machine had been slower by more than that, and would probably have missed the goal.
 
-@@UNTUNED@@
+Three other stations ran once each for about 25 s, with the code before and after side by side. Nothing was tuned to them. Entries are tokens/s, and the server's µs a token.
+
+| | Host | Before | After |
+| --- | --- | --- | --- |
+| 600 phones with chains; batches of 192 in 5 ms; no cache | EPYC | 39,377; 27 | 39,717; 22 |
+| | Xeon, in turn | 30,559; 35 | 39,338; 24 |
+| 900 phones with trees; batches of 384 in 16 ms; a cache | EPYC | About 20,300; 50 | About 22,500; 41 |
+| | Xeon, in turn | About 15,400; 67 | About 22,500; 44 |
+| `fast-verifier`, with 0a291b70 alone | EPYC | 21,455; 54 | 21,594; 50 |
+
+The second station's primary was then killed. On the EPYC its slowest resume took 0.56 s before, and 0.61 s after.
 
 ## What it costs
 
@@ -77,5 +87,7 @@ The margin is about a sixth of a core. An hour earlier that kind of machine had 
 
 ## Checks
 
-Computing is free in most simulated storms, so they have no runs. With strain forced to 1, 120 storms kept every promise, and all had runs. `tests/sim/test_runs.py` and `tests/core/test_cache.py` have the cases.
-No real model has had a run, since none here is quick enough to strain its server.
+Computing is free in most simulated storms, so they have no runs. With strain forced to 1, all of 120 storms had runs, and none lost or changed a token.
+In one (seed 338, with no pressure) a wait took 2.4 s. Three cells had returned to a hub whose verifier had become sixty times slower, and they stayed there. No turn ran on in those ten seconds, and I did not find why they stayed.
+`tests/sim/test_runs.py` and `tests/core/test_cache.py` have the cases.
+No real model has had a run.
