@@ -236,6 +236,7 @@ The released Python client of 0.4.0 was run against three real servers. It lost 
 | --- | --- |
 | 4cdae5ba | A cut-off site with two restored disks cannot know of an erasure. But the excuse lasts until the store is in reach, even if other servers are, so a planted deafness to those passes. The product hears them within 1 s, which a script now checks. |
 | 20562c7b | Its excuse for a skipped standby applied to none of 28 storms with a lasting absence, in 220 seeds. Older excuses covered 26 of those, so few storms hold such a cell's riders to the usual waits. The 180 s for a drain also cover one that waits for a prefill; waits are judged meanwhile. |
+| 542582ef | The promises already gave one more retention to text whose copy missed recoveries. The excuse needs two missed recoveries, and its own test plants overdue text on both sides of that. It also covers a stale copy whose stamp could have been ordered. |
 | 35836421 | The planted lack of a share must now last 0.25 s, since `check` passes a shorter one. |
 | 7b9fe8dc, 1b99bdc0 | Two new tests got more time: 8 s for 5, with a slower store, and 0.4 s for 0.15, with the pause between challenges. The second title does not say so. |
 
@@ -265,3 +266,6 @@ A short `strong-station` on real processes, with a crash, kept the bench's rules
 
 Calling on the spares (1fb887ba, cff24235) met 292 random histories on a wavering engine, in which the primary failed while standbys lacked their disks or the store. None broke a safety check or stayed dark after the repairs.
 Of 147 that were also run on the code before, three were now served during the faults. Four now had a doubt that they had not had, each with a failed primary and a standby that lacked the store.
+
+Spares that take the cell's marks (bceeeac8) met 112 storms with a retention of 15 s and a third of the servers starved. A spare took marks in 68, and none expired or lost text early. Nine ended with a cell not whole or not at home, as the starving went on.
+One was reported as a revival, which is a false alarm that remains. A rider's held move fetched its live reply from another cell, after the old copy here had expired. The judge counts a session as wanted only when a request arrives, and since bdb89a8f the server tries again without one.
