@@ -269,3 +269,21 @@ Of 147 that were also run on the code before, three were now served during the f
 
 Spares that take the cell's marks (bceeeac8) met 112 storms with a retention of 15 s and a third of the servers starved. A spare took marks in 68, and none expired or lost text early. Nine ended with a cell not whole or not at home, as the starving went on.
 One was reported as a revival, which is a false alarm that remains. A rider's held move fetched its live reply from another cell, after the old copy here had expired. The judge counts a session as wanted only when a request arrives, and since bdb89a8f the server tries again without one.
+
+## A count that was taken while it was still falling
+
+`test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_put_it` wanted 13 to 19 of a cell's 24 sessions on helpers, 4 s after its return home. From bceeeac8 it found 21.
+That commit changes no rule of the pool, but adds writes on spares, and so shifts the run. These are the counts with the crash a little later:
+
+| Commit | The crash is later by | After 3 s | 4 s | 5 s | 6 s |
+| --- | --- | --- | --- | --- | --- |
+| fd38d6f1 | 0 | 23 | 18 | 18 | 18 |
+| | 13 ms | 21 | 18 | 18 | 18 |
+| | 50 ms | 20 | **20** | 19 | 18 |
+| | 100 ms | 19 | 19 | 18 | 18 |
+| | 200 ms | 20 | 19 | 19 | 18 |
+| bceeeac8 | 0 | 23 | **21** | 18 | 18 |
+| | 13 ms | 20 | 19 | 18 | 17 |
+
+So the older code could fail it too. No promise says how soon sessions come home.
+The test now wants that count after 6 s, which is looser by 2 s. After 4 s it wants 13 to 23. Its limits on prefill and waits are the same, and cover the 2 s more.

@@ -45,6 +45,8 @@ def test_a_wide_fleet_keeps_nothing_warm_and_leaves_most_text_where_a_failover_p
     repair()
     sim.run_until(sim.at_home, 15, "the return home")
     sim.run_for(4)
+    assert 12 < cached.service(sim).scheduler.placement.away < 24  # some have come home, and more are on their way
+    sim.run_for(2)
     # It is 1.9, as the texts go on growing and the longest get second copies. Fetching all of them home makes it 2.8.
     assert prefilled_s(sim, since_s, sessions) < 2.2 * text_s
     assert 12 < cached.service(sim).scheduler.placement.away < 20  # of 24, once the home's batches are full
