@@ -202,3 +202,30 @@ Five cells were late. One had 783 phones, and ran on a hub that had inherited it
 
 The question is whether the last five cells now keep their 2 s. Since the second run, a server sheds other cells' work sooner, a very late helper counts as lost, a dropped standby waits before it is listed again, and a repeated ask is never refused.
 None of that has run on hosts that really withhold CPU, and all of it could start moves or copies across a fleet of this size.
+
+It ran at 260a3adc with seed 3, on 247 new machines with 1,327 cores, for 249 core-hours. **They did not: Fair was broken 2,235 times.** The other four promises held together for the first time.
+
+| | Second run | Third run |
+| --- | --- | --- |
+| Exact, Saved, Once; dark cells | Held; none | Held; none |
+| Tokens/s from 40 to 80 s; in the whole run | 1,263,908; 1,254,367 | 1,209,066; 1,184,698 |
+| From 40 to 80 s: the first token at p99; the slowest 5%; refusals | 0.86 s; 6.85; 23 | 0.94 s; 6.08; 277 |
+| Slowest resume: the hub; the cut-off station; the power cut | 1.55; 0.31; 3.46 s | 2.57; 0.30; 4.77 s |
+| Waits over 2 s; the longest | **72; 2.10 s** | **2,235; 4.72 s** |
+| Admitted replies that were refused | **4** | None; 51 were told to wait |
+| Cells that moved for want of CPU; catch-ups | 5; 1,244 | 19; 1,663 |
+| Cores withheld from the median ordinary machine | 0.14 | 0.24 |
+| Load late at p99: phones; shapers | 24; 33 ms | 87; 80 ms |
+| The busiest process of an ordinary machine: median and most | 0.48 and 0.81 | 0.54 and 0.85 |
+| etcd: requests and writes a second | 285 and 80 | 300 and 87 |
+| `status` under load; the CPU that it took | 1.4 to 2.0 s; 1.2 s | **3.0 to 3.5 s**; 2.1 s |
+
+The code, the seed and the hosts all changed, so these runs cannot say which made the third worse. `status` ran on a slower machine, which also lost up to a core to its host.
+
+- **Late waits no longer follow a cell's own host.** Of 168 cells whose home never lost 30% of its CPU, 20 had a wait of over 2 s. So did 9 of the other 102. Those counts include six cells whose waits a fault allowed.
+- **They gather in one district.** Eighteen late cells were between s237 and s268, where many hosts lost a fifth to two thirds of their CPU, s248 was dead and a hub crashed. Thirteen of the 19 moves were there too.
+- **Shedding needs somewhere to shed to.** Cell 245 went to s250, which gave it up 18 s later, and then its own. The two worst waits were in cells that moved. Those cells may have been later still at home, as the first run's were.
+- **The power cut took that district's sound followers.** The ring's last servers had s0 and s1 as standbys, and some late waits came two seconds after those went dark.
+
+My guess is that starved helpers pass their lateness to their guests, and that shed work then overloads the servers that were sound. The parts keep no record of which verifier a late session was on, so that is not shown.
+Next I would repeat one seed with four cores for each ordinary server, to learn how much slack the 2 s needs on such hosts. I did not run the same layout again in the hope of kinder hosts.

@@ -16,7 +16,7 @@ A host can take CPU away from riders who are already admitted. The server then w
 
 ## The fix, and what is left
 
-Such a server now [sheds that work, and then its cell](../shedding.md). The next run of the metro had ten late waits of this kind, of up to 2.09 s, though on other hosts.
+Such a server now [sheds that work, and then its cell](../shedding.md). The next run of the metro had 72 late waits, of up to 2.10 s, though on other hosts. [The one after](../metro.md#a-third-time) had 2,235, of up to 4.7 s, and most of its late cells were in one district of many starved servers.
 
 A primary that loses about four fifths of its CPU at once still makes riders wait up to 3.2 s. It takes two late ticks to tell that from one pause, and the move then adds about a second.
 A fleet in which every server is short has nowhere to shed to.
