@@ -237,6 +237,7 @@ The released Python client of 0.4.0 was run against three real servers. It lost 
 | 4cdae5ba | A cut-off site with two restored disks cannot know of an erasure. But the excuse lasts until the store is in reach, even if other servers are, so a planted deafness to those passes. The product hears them within 1 s, which a script now checks. |
 | 20562c7b | Its excuse for a skipped standby applied to none of 28 storms with a lasting absence, in 220 seeds. Older excuses covered 26 of those, so few storms hold such a cell's riders to the usual waits. The 180 s for a drain also cover one that waits for a prefill; waits are judged meanwhile. |
 | 542582ef | The promises already gave one more retention to text whose copy missed recoveries. The excuse needs two missed recoveries, and its own test plants overdue text on both sides of that. It also covers a stale copy whose stamp could have been ordered. |
+| 80e605bd | It counts a wide fleet's guests after 6 s, where it had failed at 4 s. They settle at 18 both before and after 64dad2a8, about a second later now. No promise sets that pace, and the limits are the same. |
 | 35836421 | The planted lack of a share must now last 0.25 s, since `check` passes a shorter one. |
 | 7b9fe8dc, 1b99bdc0 | Two new tests got more time: 8 s for 5, with a slower store, and 0.4 s for 0.15, with the pause between challenges. The second title does not say so. |
 
