@@ -8,6 +8,7 @@ from sim.test_doubt import reaches_the_mark
 from simulated import LONG, Probe, doubts, flowing, running
 
 from draftcell.cell.former import FormerCandidates
+from draftcell.lab.sim.world import LateError
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim
@@ -249,4 +250,17 @@ def test_so_does_a_recovery_whose_missing_server_answers_just_after_the_claim():
     wake = only_the_sleeper_remembers(sim)
     sim.run_until(lambda: sim.record(0).unmerged, 5, "a claim without the sleeper", step_s=0.001)
     wake()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="former-candidate-that-nobody-remembers.md")
+def test_a_former_home_is_merged_although_every_candidate_has_lost_its_disk():
+    sim, probe = with_a_reply(servers=9)
+    sim.reload(at_home(sim.fleet, "s1"))
+    sim.run_until(lambda: "s0" not in sim.record(0).holders, 30, "the old home to be dropped")
+    sim.run_for(1)
+    sim.watch.give_up()  # the other rider's last tokens are gone
+    for start in [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(1, 9)]:
+        start()
+    sim.run_until(sim.serving, 5, "a recovery")
     reaches_the_mark(sim, probe)
