@@ -253,14 +253,25 @@ def test_so_does_a_recovery_whose_missing_server_answers_just_after_the_claim():
     reaches_the_mark(sim, probe)
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="former-candidate-that-nobody-remembers.md")
-def test_a_former_home_is_merged_although_every_candidate_has_lost_its_disk():
-    sim, probe = with_a_reply(servers=9)
+MISSED = pytest.mark.xfail(strict=True, raises=LateError, reason="former-candidate-that-nobody-remembers.md")
+
+
+@pytest.mark.parametrize(
+    ("down_s", "dead"), [(None, ()), (None, ("s10", "s11")), (0.5, ("s10",)), pytest.param(6, (), marks=MISSED)]
+)
+def test_a_former_home_is_merged_although_every_candidate_has_lost_its_disk(down_s, dead):
+    sim, probe = with_a_reply(servers=12)
     sim.reload(at_home(sim.fleet, "s1"))
     sim.run_until(lambda: "s0" not in sim.record(0).holders, 30, "the old home to be dropped")
     sim.run_for(1)
     sim.watch.give_up()  # the other rider's last tokens are gone
     for start in [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(1, 9)]:
+        start()
+    for name in dead:
+        sim.faults.inject("kill", sim.machines[name])
+    if down_s is not None:
+        start = sim.faults.inject("kill", sim.machines["s0"])
+        sim.run_for(down_s)
         start()
     sim.run_until(sim.serving, 5, "a recovery")
     reaches_the_mark(sim, probe)

@@ -61,6 +61,8 @@ class Poll:
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
     cell_site: tuple[str, ...] = ()  # by the fleet file
     tardy: tuple[str, ...] = ()  # far slower to answer than the others
+    elsewhere: tuple[str, ...] = ()  # servers that have told a `blank` recovery that they know the cell
+    enquiring: tuple[str, ...] = ()  # those that it still gives time to answer
 
     @property
     def records(self) -> list[Record]:
@@ -82,7 +84,14 @@ class Poll:
 
     @property
     def former(self) -> tuple[str, ...]:
-        return tuple(dict.fromkeys(name for witness in self.answers.values() for name in witness.former))
+        return tuple(dict.fromkeys(sum((witness.former for witness in self.answers.values()), self.elsewhere)))
+
+    @property
+    def blank(self) -> bool:
+        """The cell has a record, but none of its servers or candidates has answered with a whole copy."""
+        whole = {member.name for member, witness in self.answers.items() if witness.whole}
+        record = self.record if whole.isdisjoint(self.candidates) else None
+        return record is not None and whole.isdisjoint(record.holders)
 
     @property
     def holders(self) -> list[str]:
@@ -274,6 +283,8 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
         return f"{why}, so recovery needs {lacking(poll.awaited)}"
     if len(poll.answers) < 2:
         return "recovery needs a second server"
+    if poll.enquiring:
+        return "no candidate has a copy, so the other servers are being asked"
     if poll.site_out:
         return f"every write needs {' or '.join(poll.site)}, and each is away or has a stalled disk"
     order = [*record.names, *sorted(member.name for member in poll.answers)]

@@ -158,7 +158,7 @@ class Election:
         context, poll, waited_s = self._context, self._poll(now), now - self._began_at
         self._ask_at = now + HEARTBEAT_S / 2 if _gathering(poll) and waited_s < PROMISED_RESUME_S else inf
         names = self._named + poll.holders * (waited_s > LATE_S or not poll.listed)
-        self._enquiry.ask(poll.outsiders, now)
+        self._enquiry.ask(poll.outsiders or poll.enquiring, now)
         self._unanswered_at = dict.fromkeys(poll.outsiders, now) | self._unanswered_at
         spared = latecomers(context, poll.record) * (waited_s < GIVE_UP_S)
         for name in dict.fromkeys(names):
@@ -202,6 +202,8 @@ class Election:
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
         poll = replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
+        if poll.blank and len(poll.awaited) < 2:
+            poll = replace(poll, elsewhere=self._enquiry.holders, enquiring=self._enquiry.unheard(now))
         asked_at = (self._unanswered_at.get(name, now) for name in poll.awaited)
         since = max([self._began_at, *self._met_at.values(), *asked_at])
         return replace(poll, ignored_s=now - since - context.longest_round_trip_s(poll.awaited))
@@ -210,7 +212,7 @@ class Election:
         if self._busy or not self._current or now < self._began_at:
             return
         poll, stored = self._poll(now), self._context.stored
-        if poll.short:
+        if poll.short or poll.enquiring:
             self._short_at = now
         if poll.site_out or (poll.stored is None and poll.gone is None):  # so the best placed still goes first
             self._short_at = now

@@ -3,6 +3,9 @@
 A lost record and blank candidates look just like a new cell. Only the rest of the fleet can tell them apart, so all of
 it must answer. The exception is a cell that some server saw being added, with the candidates that it still has. Silent
 servers are then given a moment only, so that a dead one does not keep a new station from starting.
+
+A recovery whose candidates are all blank asks too, since they may have forgotten the former ones. It also waits only a
+moment. See journal/bugs/former-candidate-that-nobody-remembers.md.
 """
 
 from math import inf
@@ -27,16 +30,26 @@ class Enquiry:
 
     def __init__(self, context: Context) -> None:
         self._context = context
+        self._knowing: set[str] = set()
         self._blank: set[str] = set()
-        self._added = self._held = False  # by anyone's word
+        self._added = False  # by anyone's word
         self._began_at = inf
         self._asked_at = -inf
 
+    @property
+    def holders(self) -> tuple[str, ...]:
+        return tuple(sorted(self._knowing.intersection(self._context.servers())))
+
     def awaited(self, now: float) -> tuple[str, ...]:
-        if self._added and not self._held and now > self._began_at + GIVE_UP_S:
+        if self._added and not self._knowing and now > self._began_at + GIVE_UP_S:
             return ()
         context = self._context
         return tuple(name for name in context.servers() if name not in self._blank and name not in context.candidates)
+
+    def unheard(self, now: float) -> tuple[str, ...]:
+        """By a recovery."""
+        names = self.awaited(now) if now < self._began_at + GIVE_UP_S else ()
+        return tuple(name for name in names if name != self._context.me.name and name not in self._knowing)
 
     def ask(self, names: tuple[str, ...], now: float) -> None:
         if names and now >= self._asked_at + LATE_S:
@@ -48,7 +61,8 @@ class Enquiry:
         """True if the answer is of no further use to the election."""
         candidates = self._context.candidates
         self._added |= list(witness.added_with) == candidates
-        self._held |= witness.known is not None
+        if witness.known is not None:
+            self._knowing.add(name)
         if witness.known is not None or name in candidates or name in self._blank or self._began_at == inf:
             return False
         self._blank.add(name)
