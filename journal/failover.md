@@ -65,7 +65,7 @@ worst seen was 4.85 s, with TLS. We narrowed the promise there to 5 s, because n
 3. Only a listed standby takes over, once another server confirms the loss or the primary asks it to. It reads its claim back, and merges one more process of the record, before it acknowledges anything.
 4. **A restarted disk vouches for nothing,** since no server can tell an old disk from a current one. Where rule 3 cannot be met, the new primary takes a **census** (`replication/census.py`).
    It merges every candidate and every server that the record names, and then hears from each of those processes once more. For `retention_s` after an edit of the fleet file, it also needs the cell's former candidates (`cell/former.py`).
-   Founding a cell needs all of those too, and asks the rest of the fleet whether it holds the cell (`replication/enquiry.py`).
+   Founding a cell needs all of those too, and asks the rest of the fleet whether it holds the cell (`replication/enquiry.py`). So does [a recovery that finds no whole copy](bugs/former-candidate-that-nobody-remembers.md).
    Either may leave out one silent server, which can confirm no write alone. The record then names it, and the cell is [in doubt](../docs/promises.md#a-cell-in-doubt).
 5. **A store that may have been restored chooses nothing** (`replication/stored_record.py`). After a *break*, a process is unsure until it sees the record change. An unsure standby may claim only by
    census. An unsure primary changes the record only once each standby has confirmed a later write or [is barred](site-disk.md#a-dead-standby-after-a-break), or after a census, and that change makes them sure again.

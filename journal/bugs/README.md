@@ -9,7 +9,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | open | `chaos`, seed 60006102 |
+| [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | partly fixed | `chaos`, seed 60006102 |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | partly fixed | [random fleets](../even-prices.md#random-fleets) |
