@@ -64,6 +64,7 @@ Those that were committed are in f048d4ad and the three commits before it.
 | Option | What happened |
 | --- | --- |
 | A term of 3 s, whatever the cause | Servers were relieved, looked well and were loaded again. There were 90 catch-ups and eight moves, against 65 and five with no rule. |
+| A term of 60 s for any server that gives up a cell (88cc893d) | A stutter of 1.5 s kept the cell from home for a minute, in [ten seeds](bugs/seeds-that-still-fail.md#the-sweep-from-60004784) of 664. Long stalls now get the short term (e9613927). |
 | The usual forecast for the planned move | It counted the primary's own stalls against leaving, and so held the cell there. |
 | Moving whenever a standby has room | An equally slow standby thought that it had twice the turns. The cell went there and back, and riders waited 6.2 s, where staying kept the 2 s. |
 | Four times the primary's turns, and no more | A primary whose ticks take all of its time gives hardly any, so an equal, idle server passed. Three cells moved seven times in 27 s. The ticks now count too, and a starved standby never passes (9a46b029). |

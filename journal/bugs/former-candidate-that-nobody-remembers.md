@@ -23,6 +23,9 @@ Its log was the same up to the recovery. The disk that had been rolled back then
 If no candidate and no server of the record has a whole copy, a recovery first asks the rest of the fleet, as a founding does (`replication/enquiry.py`). Its census merges all that know the cell.
 Silent servers get 2 s, which is all that it can cost. A founding waits for all but one, but here two dead servers anywhere in a large fleet would then keep the cell dark.
 
+It met 24 random histories on 10 to 16 simulated servers, some with power cuts or an outage of the store. Each cell was served within 2.6 s. Twenty got their reply back, and in four it had expired and stayed gone.
+The sweeps of `chaos` ran before this fix, and it has not run on real processes.
+
 ## What is left
 
 It still takes the loss of every disk that the record names, soon after an edit, with no candidate left that remembers the former one. The text is then lost in two cases:

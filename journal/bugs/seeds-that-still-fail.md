@@ -6,20 +6,61 @@ Found by: `chaos`
 
 ## What is still open
 
-None of it harms text, and most is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.
+Only the first row is about text. Most of the rest is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.
 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
+| 60006102 `third` at 260a3adc | `lost` | [Nobody remembered the former candidate that had the last copy](former-candidate-that-nobody-remembers.md). Real servers would have, but not if one more folder had been wiped. |
+| 60005581 `third` at 0e9f8c2c, 60005871 `notices` at b9902d24 | Resumes of 24.6 and 21.7 s, which were 11 and 16 s late | The home restarted with batches of 0.6 s, and recovered its cell. A verifier that is slow from its start takes that for usual, so the cell stayed and was prefilled at under 100 tokens a second, beside sound standbys. Both fail at 07afceb4 too. `tests/sim/test_late_leaving.py` has this as an expected failure. |
 | 60003692 `hub` at ce578370 | A wait of 50 s | The phone rightly waited out a doubt, until 9 s before the end. Others had filled the cache meanwhile, and a running reply is never put out. Keeping room for every waiting reply would shut out new riders for as long as a server stays dead. `tests/sim/test_late_waiting.py` has this as an expected failure. |
 | 60004939 `notices` at 1ecfdc04 | Not home in 30 s | It took 75 s. The home's own new prompts had all of its prefill, and copies for a return home go after those. The cell was served meanwhile. |
 | 60003382 `hub` and 60003828 `notices` at ce578370, 65000179 `hub` at 1ecfdc04 | The same | The first two were also waiting for the home's prefill. The third was not traced. |
 | 65000075 `hub` at 1ecfdc04 | No phone of one cell got a token | 30 phones shared caches of 4,000 tokens, and that cell's texts needed 1,400. A worker keeps room for the longest text that it has refused, but other workers' shorter texts take that room before enough has come free. |
-| 60003828 `notices` at 1471d05a, 60004146 `notices` at ce578370 | Resumes of 9.1 and 5.3 s | In the first, two cells failed over to two workers of one heir. Shares follow sessions, so the cell with 2 of 14 had little time for its long texts. The second was not traced. |
-| 60003138 `hub` at 738804b7; 60003814 `notices` and 60003914 `models` at ce578370 | Waits of 2.04, 4.0 and 2.3 s | Not traced |
-| 60005137 `models`, 60005158 `hub` and 60005160 `slow_disks`, of 240 seeds at 63489009 | No share for 2.5 s; a refusal after an admission; a wait of 2.05 s | The first was during a takeover. None was traced. |
+| 60003828 `notices` at 1471d05a, 60004146 `notices` at ce578370 | Resumes of 9.1 and 5.3 s | In the first, two cells failed over to two workers of one heir. Shares follow sessions, so the cell with 2 of 14 had little time for its long texts. The second is [below](#the-sweep-from-60000000). |
+| 60003138 `hub` at 738804b7 | A wait of 2.04 s | Its cause is mended, but the run then has [another](#the-sweep-from-60000000). |
+| 60005137 `models`, 60005158 `hub` and 60005160 `slow_disks`, of 240 seeds at 63489009 | No share for 2.5 s; a refusal after an admission; a wait of 2.05 s | The first was during a takeover. None was traced. The first two pass at e9613927, and the third fails at 07afceb4 too. |
+| 60005644 `hub` at 0e9f8c2c; 60005896 and 60005908 `notices` at b9902d24 | Not home in 30 s | Not traced. The first two fail at 07afceb4 too. The third passes there, and fails from 8bc48850, which changes how often a cell is reviewed. |
+| 60005607 `hub` at 0e9f8c2c, 60005946 `hub` at b9902d24 | Waits of 2.3 and 3.0 s | Not traced. The second fails at 07afceb4 too. The first fails from cba294fa, where its run differs from the founding on, and has a wait of 3.1 s at 80e605bd. |
+| 338, with [runs](../runs.md) forced on and no pressures | A wait of 2.39 s | Three cells returned to a hub whose verifier had become 60 times slower, and stayed. Not traced further. |
 
 Single fleets were run with the stricter judges of 1ecfdc04, and none had an alarm about text. Not every seed has each fleet. At that commit, 500 seeds of `hub` from 65000000 gave the two failures above, and none failed of 600 of `notices` from 65000000 or of `wavering` from 66000000.
 At 98c37617, none failed of 130 of `first` from 67000000 or 250 of `sited` from 68000000.
+
+## The sweeps of 0.5.0 in all
+
+Each batch took the next seeds on the newest commit, so no one commit had them all. An [earlier simulator](../simulator-bugs.md) had also run these numbers, with fewer fleets and faults.
+
+| Commits | Seeds | Failed | Faults | Epochs | Millions of acks checked | Simulated hours |
+| --- | --- | --- | --- | --- | --- | --- |
+| 653266a6 to b47b73c2 | 1,992 | 34 | 116,631 | 43,367 | 21.8 | 113 |
+| ed166b1c to ce578370 | 2,309 | 13 | 132,077 | 50,226 | 25.7 | 131 |
+| 07afceb4 to 80e605bd | 1,572 | 25 | 87,524 | 33,096 | 18.0 | 89 |
+| All | 5,873 | 72 | 336,232 | 126,689 | 65.5 | 332 |
+
+These are all of their alarms about text. The sections below say more.
+
+| Seeds, less 60000000 | What the check said | What became of it |
+| --- | --- | --- |
+| 492, 586, 726, 771, 966 | `lost`, or shown before it was synced | A false alarm. f01264ac mends the judge. |
+| 959, 1426 | `lost` | A false alarm. 6657b309 mends the judge. |
+| 1899, 1932 | `wrong`, `lost` | A phone was sent an ack beyond its text. Mended by b47b73c2. |
+| 3947 | `erased` | A cut-off site whose disks had both forgotten an erasure served that text again. The promise and the judge now allow that (4cdae5ba). |
+| 4902 | `overdue` | Text was kept 10 s too long. Mended by 8b621b96. |
+| 6102 | `lost` | It came from a file that the simulator lacks, and led to [a real bug](former-candidate-that-nobody-remembers.md), which is partly fixed. The seed still fails. |
+
+**Only 228 seeds have finished since the last of those,** which is too few to say that no more would come.
+
+## The sweep from 60004784
+
+| Commit | 07afceb4 | 63489009 | e546a4f1 | 0e9f8c2c | b9902d24 | 260a3adc | 80e605bd |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds | 240 | 240 | 240 | 240 | 240 | 184 | 188 |
+| Failed | 3 | 3 | 0 | 4 | 10 | 4 | 1 |
+
+Ten of those were one regression: 5593, 5747, 5857, 5881, 5901, 5907, 5971, 6055, 6083 and 6122, each plus 60000000. From 88cc893d, a server that had given up a cell for want of CPU counted as overloaded for 60 s, even after a stutter of 1.5 s.
+So its cell was not home in 30 s. An idle process can see long stalls for itself, so since e9613927 they get only the short term, and all ten pass.
+
+The other failures are in the first table, but for 4857 and 4902, which are in the next.
 
 ## The sweep from 60002280
 
@@ -38,7 +79,7 @@ Seed 3464 also shows a cost that was left. A worker goes through a shared prefix
 
 ## The sweep from 60000000
 
-It was meant to have 5,000 seeds. At about 30 CPU-seconds each, 1,992 had run when this was written, and 34 of them failed.
+Of the first 1,992 seeds, at about 30 CPU-seconds each, 34 failed.
 They had 116,631 faults of 67 kinds, 43,367 epochs, and 21.8 million acks that were checked against the disks, in 113 simulated hours.
 
 | Commit | 653266a6 | 75827718 | aad194d1 | 244030f3 | 2957aeba | 94956821 | 44efaa81 | 7419d1fe | b47b73c2 |
