@@ -102,3 +102,5 @@ Nothing is left that only lets an old server run. A few lines let one be refused
 
 Of 46,547 lines at 192fa32e, 8,084 were blank, 4,016 were imports and 3,945 were docstrings and comments. The other 30,502 are nearly all documented features, or rules with a fault behind them.
 Getting back under 0.4.0 means dropping about 9,000 lines of features. Hubs, plug-in engines and the built-in real models together have under 7,000.
+
+The last fixes, mostly for starved servers, dark cells and held requests, brought the count to 47,683 at 2c52299b.
