@@ -87,6 +87,25 @@ Simulated at ed166b1c, it gave 22,189 from 24 to 36 s, with no refusals and 406 
 Every run had no refusals, three takeovers and seven handovers, and passed both the bench's checker and one that shares no code with it. None of 360f7a1c's lines about silence came before the first fault; such a line also covers a standby that left or gave way.
 So the busiest server needs a quarter less CPU before the faults, but goodput is 0.5% lower there and 0.8% lower in all, outside the old range. I did not look for the cause.
 
+## Before the release
+
+The two versions ran all of `uneven-line` side by side, on 16 cores each, with `--load-processes 16`. Entries are 6b1ba53's, and then the new code's. CPU withheld is steal time, as a share of those cores.
+
+| New code | Tokens/s before the fault | In all | Slowest 5% in all | Refusals | First token at p99 | Longest wait allowed 2 s | Phones late at p99 | CPU withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 64dad2a8 | 7,526; 9,112 | 6,846; 8,261 | 1.7; 5.1 | 1,880; 3 | 19.7; 0.91 s | **2.16**; 1.28 s | 37; 75 ms | 31; 32% |
+| 4ac2a734 | 8,683; 9,953 | 8,265; 9,477 | 1.2; 5.4 | 13,856; 0 | 27.6; 0.88 s | 1.56; 1.23 s | 2; 2 ms | 2.1; 2.2% |
+| 4ac2a734 | 8,723; 10,021 | 8,291; 9,501 | 1.2; 5.3 | 13,761; 0 | 25.0; 0.87 s | 1.62; 1.27 s | 1; 1 ms | 0.1; 0.1% |
+
+So the goals of 9,900 and no refusals were met twice, and missed on the busy host. The aim of 10,400 was not reached. Both checkers passed every run but 6b1ba53's first, which had one late wait.
+
+The hard scenarios ran with no older version. Both checkers passed them all, and no wait that is allowed 2 s passed the goal of 1.8 s. Entries are that wait, and tokens/s.
+
+| | `crowd-asks` | `train-arrives` | `train-moves` | `helper-lost` | `full-heirs` | `slow-verifier` | Phones late at p99 | CPU withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b0f91f2d, on six cores of a busy machine | 1.32 s; 922 | 1.34 s; 1,870 | 1.30 s; 3,879 | 1.76 s; 3,819 | | | 3 to 14 ms | 2 to 4% |
+| 4ac2a734, on 16 cores | 1.31 s; 932 | 1.32 s; 1,879 | 1.30 s; 3,592 | 1.58 s; 3,940 | 1.59 s; 7,834 | 1.36 s; 140 | 2 to 17 ms | 0.1% at most |
+
 ## Random fleets
 
 They showed four holes in the rules.

@@ -56,6 +56,8 @@ Three runs of `live-notices` side by side, on ten cores each, at 674745d5. The h
 | 3,621 | 0.39 s, 1.18 s | 0.59 s |
 | 3,633 | 0.39 s, 1.19 s | 0.59 s |
 
+One run at 4ac2a734, on 16 quiet cores, gave 3,653, with first tokens of 0.38 and 1.19 s, and 0.57 s for staff. Two checkers passed it. Its four refusals came after the fault, and phones ran 2 ms late at p99.
+
 `benchmarks/shared_prompts.py` with SmolLM2-135M on three servers of eight threads gave these medians, in seconds, in three runs. The host withheld CPU in the first, in which 0.4.0 gave no answer within 75 s.
 
 | | Cold | Second burst | Third |

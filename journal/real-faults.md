@@ -102,3 +102,7 @@ packaged, and for 21 minutes with `retention_s = 180`, which spans seven retenti
 
 The larger folders hold the files that were set aside after a `corrupt` fault. A copy that has caught up also keeps that snapshot for a whole
 retention time, so at the default, 25 minutes are too few to show the level.
+
+## Before the release of 0.5.0
+
+`faults` ran once at 4ac2a734, on 16 cores, and gave 6,095 tokens/s. Two checkers found every promise kept. The slowest resume took 1.80 s, and the longest other wait 1.07 s. Phones ran 2 ms late at p99, and the host withheld no CPU.

@@ -99,8 +99,21 @@ These are all the other runs, with the usual 15 s to join, on 24 cores beside th
 Six of the first twelve also refused riders who had been admitted, which was [another fault](bugs/running-reply-is-refused.md).
 
 **The last row collapsed.** Its host gave the machine under half of the CPU that it asked for, and the phones ran 0.7 to 1.1 s late at p99. A second checker also found one or two shares under the floor in two of those runs, which was not traced.
-The starved fleet beside it had waits of 5.2 to 7.6 s. No older commit ran on that host, and the whole scenario has not run since on a quiet one.
+The starved fleet beside it had waits of 5.2 to 7.6 s. No older commit ran on that host.
 
-No run reached 30,000 tokens/s without a move. A token cost 72 µs at best there, so two cores give under 28,000.
+None of those runs reached 30,000 tokens/s without a move. A token cost 72 µs at best there, at which two cores give under 28,000.
 
 An overfull worker also gave up all four of its cells in the same second. It now gives up one, and looks again (4fb574e5). A hub at home is exempt from rule 5, since its workers cannot see each other's moves, and its heirs are usually smaller.
+
+### Whole runs
+
+Had these rules made that hub worse? `benchmarks/hub.py --server-cores 2` ran the whole scenario three times alone on 32 cores. It then ran three times beside 07afceb4, which has none of the rules, on 16 cores each. CPU withheld is steal time, as a share of those cores.
+
+| | Tokens/s | Waits over 2 s | The longest | Moves | Refusals of admitted riders | Phones late at p99 | CPU withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 64dad2a8, alone | 11,437; 35,990; 27,253 | 18,664; 1,551; 254 | 9.58; 3.56; 2.57 s | 4; 4; 0 | None | 7; 4; 2 ms | 11; 7; 1.8% |
+| 0b97ffa7, in pairs | 35,169; 21,767; 30,216 | 1,066; 0; 0 | 2.90; 1.88; 1.47 s | 2; 0; 0 | None | 32; 19; 17 ms | 2.9; 0.5; 0.1% |
+| 07afceb4, beside it | 30,572; 19,223; 25,156 | 11,923; 179; 0 | 10.48; 2.89; 1.97 s | 12; 0; 0 | 5,312; 1,244; 339 | 130; 18; 11 ms | 2.6; 0.6; 0.2% |
+
+The new code won every pair, though it has other changes too. It kept every promise only in the two runs that lost under 1% of their CPU, and only one of those met the goal of 30,000. I did not trace the late waits.
+A second checker found no harmed text, and no share under the floor. In the first pair it also objected that both fleets used more than one verifier's time, since cells had moved.

@@ -24,7 +24,7 @@ Admission opens again in each lull, so one worker grew until a round of its turn
 Shortened runs [traced that to the rush](../shedding.md#a-hub-on-two-cores). Newcomers kept a worker from ticking for up to 1.1 s, and an overfull worker gave up all its cells at once. Only eight newcomers now pass an overdue review, and cells leave one at a time.
 One of six quick rushes was then late, with waits of up to 2.08 s, against three with 3.82 s.
 
-Two things are left. The hub gives at most 27,515 tokens/s by itself, against a goal of 30,000. And it keeps its cells if it loses CPU after admitting their riders. On a host that withheld over half of what every process asked for, waits reached 23.5 s.
+Two things are left. [Four of six whole runs](../shedding.md#whole-runs) were still late, on hosts that withheld 2 to 11% of the CPU, and only one gave 30,000 tokens/s from the hub alone. And the hub keeps its cells if it loses CPU after admitting their riders. On a host that withheld over half of what every process asked for, waits reached 23.5 s.
 
 ## The tests
 
