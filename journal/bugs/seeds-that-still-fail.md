@@ -21,6 +21,7 @@ Only the first row is about text. Most of the rest is on hubs whose cache holds 
 | 60005137 `models`, 60005158 `hub` and 60005160 `slow_disks`, of 240 seeds at 63489009 | No share for 2.5 s; a refusal after an admission; a wait of 2.05 s | The first was during a takeover. None was traced. The first two pass at e9613927, and the third fails at 07afceb4 too. |
 | 60005644 `hub` at 0e9f8c2c; 60005896 and 60005908 `notices` at b9902d24 | Not home in 30 s | Not traced. The first two fail at 07afceb4 too. The third passes there, and fails from 8bc48850, which changes how often a cell is reviewed. |
 | 60005607 `hub` at 0e9f8c2c, 60005946 `hub` at b9902d24 | Waits of 2.3 and 3.0 s | Not traced. The second fails at 07afceb4 too. The first fails from cba294fa, where its run differs from the founding on, and has a wait of 3.1 s at 80e605bd. |
+| 60006383 `notices` at 80e605bd | A cell had 15 of its 18 notices | The check counts those that the operator got published. One was due every 2 s and each took 1 to 3 s, so it never made up for 14 s of faults. It fails at 07afceb4 too. |
 | 338, with [runs](../runs.md) forced on and no pressures | A wait of 2.39 s | Three cells returned to a hub whose verifier had become 60 times slower, and stayed. Not traced further. |
 
 Single fleets were run with the stricter judges of 1ecfdc04, and none had an alarm about text. Not every seed has each fleet. At that commit, 500 seeds of `hub` from 65000000 gave the two failures above, and none failed of 600 of `notices` from 65000000 or of `wavering` from 66000000.
@@ -34,8 +35,8 @@ Each batch took the next seeds on the newest commit, so no one commit had them a
 | --- | --- | --- | --- | --- | --- | --- |
 | 653266a6 to b47b73c2 | 1,992 | 34 | 116,631 | 43,367 | 21.8 | 113 |
 | ed166b1c to ce578370 | 2,309 | 13 | 132,077 | 50,226 | 25.7 | 131 |
-| 07afceb4 to 80e605bd | 1,572 | 25 | 87,524 | 33,096 | 18.0 | 89 |
-| All | 5,873 | 72 | 336,232 | 126,689 | 65.5 | 332 |
+| 07afceb4 to 80e605bd | 1,624 | 25 | 90,559 | 34,294 | 18.7 | 91 |
+| All | 5,925 | 72 | 339,267 | 127,887 | 66.2 | 335 |
 
 These are all of their alarms about text. The sections below say more.
 
@@ -48,13 +49,13 @@ These are all of their alarms about text. The sections below say more.
 | 4902 | `overdue` | Text was kept 10 s too long. Mended by 8b621b96. |
 | 6102 | `lost` | It came from a file that the simulator lacks, and led to [a real bug](former-candidate-that-nobody-remembers.md), which is partly fixed. The seed still fails. |
 
-**Only 228 seeds have finished since the last of those,** which is too few to say that no more would come.
+**Only 280 seeds have finished since the last of those,** which is too few to say that no more would come.
 
 ## The sweep from 60004784
 
 | Commit | 07afceb4 | 63489009 | e546a4f1 | 0e9f8c2c | b9902d24 | 260a3adc | 80e605bd |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Seeds | 240 | 240 | 240 | 240 | 240 | 184 | 188 |
+| Seeds | 240 | 240 | 240 | 240 | 240 | 184 | 240 |
 | Failed | 3 | 3 | 0 | 4 | 10 | 4 | 1 |
 
 Ten of those were one regression: 5593, 5747, 5857, 5881, 5901, 5907, 5971, 6055, 6083 and 6122, each plus 60000000. From 88cc893d, a server that had given up a cell for want of CPU counted as overloaded for 60 s, even after a stutter of 1.5 s.
