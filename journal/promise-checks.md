@@ -70,6 +70,70 @@ Two live apps with one session each got every token, and waited 0.63 s at most. 
 
 On shared cores, the 20 servers did not start within 90 s, nor the real model within 40 s in three tries.
 
+### The last pass
+
+This ran at c4edd715, on 16 cores of a Xeon virtual machine whose other 16 were busy. The host withheld 11% of the check's CPU.
+No run had a wrong, changed, lost, revived or leaked token. Two rows about waits were broken.
+
+| Rows | Verdict |
+| --- | --- |
+| P31 | **Broken** after power cuts in five of the six runs that had [caches](bugs/cold-caches-after-a-power-cut.md). The check's own lag covers the worst excess only in run 303. Held without caches. |
+| P36 | **Broken** in run 305 by [one wait of 2.27 s](bugs/planned-moves-over-budget.md) after a drain, with no lag. That phone had asked on six links. |
+| P77, P78 | Held on 20 servers with one dead; see below |
+| P76 | Held in run 306. The first pass broke it, and that bug is still open. |
+| P38, P72, P74 | Held in run 307, which did not reach its case of `Find` with a dead primary |
+| P55 to P57, P66 to P68, P79 | Held in two storms, with 16,415 checks of a session against the read-back. Phones of 0.4.0 were shown 123,450 tokens in one. |
+| P14, P15, P47 to P52, P59, P60, P80 | Held in 14 single cases with 225 checks, among them those of both releases' real clients |
+| P30 | No split was played, so the first pass's **broken** stands |
+| Others | Only as the runs below judge them |
+
+| Run | Layout | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 301 | `etcd` | 14 | Held | 295,535 | 0 / 0 |
+| 302 | `small-hub` | 6 | **Broken**: 27 resumes, up to 0.47 s late against a lag of 0.46 s | 126,046 | 331 / 0 |
+| 303 | `cache-network` | 9 | **Broken**: 80 resumes, up to 0.91 s late against 3.22 s | 253,296 | 547 / 251 |
+| 304 | `spares` | 4 | Held | 93,361 | 319 / 160 |
+| 305 | `full-pool` | 4 | **Broken**: P36, and 105 resumes, up to 3.29 s late against 2.30 s | 91,390 | 810 / 181 |
+| 306 | `site` | 4 | Held | 114,606 | 138 / 0 |
+| 307 | `provider` | 7 | Held | 101,929 | 630 / 0 |
+| 308 | `small-hub` | 4 | Held while workers hung and died. **Broken** at the power cut: 6 resumes, up to 0.39 s late against 0.22 s. | 75,900 | 217 / 0 |
+| 309 | `full-pool` | 9 | **Broken**: 396 resumes, up to 5.45 s late against 1.90 s. One was in the read-back, 0.49 s late with no lag. | 11,394 | 665 / 106 |
+
+Run 305's resumes were far later than the 0.41 s of run 203, and were not traced. Run 309 had ten cores and not six, to show whether CPU was the cause.
+It could not, since I gave it only power cuts, and they came 2 to 6 s apart. It does show that nine in a row, each with a bad disk, lose no text.
+
+Of 21 older scripts that each reproduce a bug, 17 passed. Four about damaged or locked files gave no verdict, since they open files that only 0.4.0 has.
+
+### The jobs on ten cores
+
+These had the first pass's 20 servers and 220 phones, with one server dead, and ran once each at c4edd715. The fleet used 6.2 cores besides each start, and the host withheld about a sixth of the ten. The second checker agreed on both runs, and nobody was refused.
+
+| Job | Took | Replies | Result | The load's lateness at p99 |
+| --- | --- | --- | --- | --- |
+| `apply`, then `restart` | 3.6 s; 125.5 s | 3,041 | Held. The longest wait was 0.91 s, with 40 handovers. | 0.03 s |
+| `switch-model` | 234.8 s | 3,806 | Held. The longest wait was 1.00 s, and the slowest first token took 1.30 s. | 0.03 s |
+
+So `restart` kept the 2 s with CPU to spare. The first pass's six cores were not tried again, and nothing shows that it would now hold there.
+It made 11 steps of 8 to 18 s. The [ten steps of 270 stations](restarting-in-groups.md#runs) would take two or three minutes at that pace, against a goal of ten.
+That is an extrapolation: each step would wait for the slowest of 33 servers and not of two, cells would be far fuller, and a real model must load.
+
+### Runs with real engines
+
+A strained process lets a turn [run through several batches](runs.md), which only the stand-in had tried. So a copy of 80e605bd, whose source is that of c4edd715, had `STRAINED_FROM = -1e9` and logged each run.
+Three real servers served Python clients, and the primary was killed in the middle of replies. About half of the requests had a stop string that spans tokens, and a third had a grammar. The cores were shared, so waits were not judged.
+
+| Engine | Kills | Replies | Wrong | Tokens | Of those, in runs | Runs that a stop ended | Runs under a grammar |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The example plug-in, with a toy grammar that depends on the whole reply | 9 | 1,692 | 0 | 148,255 | 115,633 | 661 | 1,848 |
+| Tiny random Llamas | 9 | 2,286 | 0 | 193,080 | 133,398 | 856 | 1,064 |
+| SmolLM2-135M | 4 | 430 | 0 | 12,209 | 2,195 | 31 | 133 |
+
+The replies repeat at most 180, 48 and 18 different requests a trial. The plug-in's were compared with a plain loop over its rule, and a model's with its verifier's reply to that request alone. Stops were found by a plain search.
+In one trial of each of the first two engines, half of the phones drafted. Another had a cache of 3,000 tokens, and another a model whose every choice is a near tie.
+One greedy reply a trial was also compared with that of Transformers, and differed only for the near ties.
+
+The only errors were 106 refusals of `min_tokens` with a stop string, which my first script asked for by mistake. As a control, one token of each run was changed, and 90 of 94 replies were then reported wrong.
+
 ## The eleventh check, of 0.5.0
 
 It ran [the independent check](../tests/independent/README.md) while main moved, and added single cases for the rows that the tenth had skipped.

@@ -90,4 +90,4 @@ The second station's primary was then killed. On the EPYC its slowest resume too
 Computing is free in most simulated storms, so they have no runs. With strain forced to 1, all of 120 storms had runs, and none lost or changed a token.
 In one (seed 338, with no pressure) a wait took 2.4 s. Three cells had returned to a hub whose verifier had become sixty times slower, and they stayed there. No turn ran on in those ten seconds, and I did not find why they stayed.
 `tests/sim/test_runs.py` and `tests/core/test_cache.py` have the cases.
-No real model has had a run.
+Real models and a plug-in [stayed exact](promise-checks.md#runs-with-real-engines) with strain forced.
