@@ -105,6 +105,10 @@ The hard scenarios ran with no older version. Both checkers passed them all, and
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | b0f91f2d, on six cores of a busy machine | 1.32 s; 922 | 1.34 s; 1,870 | 1.30 s; 3,879 | 1.76 s; 3,819 | | | 3 to 14 ms | 2 to 4% |
 | 4ac2a734, on 16 cores | 1.31 s; 932 | 1.32 s; 1,879 | 1.30 s; 3,592 | 1.58 s; 3,940 | 1.59 s; 7,834 | 1.36 s; 140 | 2 to 17 ms | 0.1% at most |
+| 2c52299b, on 16 cores | | | 1.30 s; 3,612 | 1.70 s; 3,900 | 1.59 s; 7,818 | | 2 to 4 ms | 0.2% at most |
+
+`network` ran once more at 2c52299b, alone on 32 cores, and both checkers passed it. It gave 22,319 tokens/s before its faults and 21,197 in all, with no refusals. Its busiest server took 34.0% of a core, so both aims are still missed.
+The longest wait outside faults was 1.78 s, and the slowest resume 2.46 s. Phones ran 1 ms late at p99, and the host withheld 0.2%.
 
 ## Random fleets
 

@@ -233,6 +233,18 @@ CPU and memory are the first server's, and tokens are the whole fleet's. Cells m
 The slowest 5% of `hub-lost` cover its fault too, and both runs predate the fix for dark cells (78678fd8).
 One run after it, at 360f7a1c, kept every promise by both checkers, with no dark cell. It gave 56,389 tokens/s before its fault and 48,312 in all. Resumes took up to 3.56 s, and other waits 1.50 s.
 It had 3,662 refusals, 13 of them before the fault. The crowd ran 4 ms late at p99, and the host withheld 0.2%.
+## Before the release
+
+`draftcell bench` ran alone on 32 cores. Two checkers passed every run, and no cell moved. Each run had 7,092 to 7,627 refusals. The goals of 72,000, and 68,000 with TLS and tokens, were met except on the busy host. That of 40 µs was not.
+
+| | Commit | Tokens/s | Slowest 5% | Longest wait | µs a token | MB | Phones; shapers late at p99 | CPU withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hub` | 64dad2a8 | 68,914 | 4.8 | 0.91 s | 71 | 1,280 | 18; 30 ms | 6.9% |
+| `hub` | 2c52299b | 74,103 | 5.2 | 0.90 s | 66 | 1,278 | 10; 17 ms | 1.2% |
+| `hub` | 2c52299b | 74,289 | 5.3 | 0.87 s | 66 | 1,277 | 6; 22 ms | 0.2% |
+| `hub --secure` | 4ac2a734 | 73,326 | 5.2 | 0.90 s | 68 | 1,589 | 28; 27 ms | 0.1% |
+| `hub --secure` | 2c52299b | 72,498 | 5.1 | 1.07 s | 73 | 1,588 | 70; 45 ms | 0.2% |
+
 ## What is still short
 
 - **`hub`** meets its goal only on a quiet host. A batch lasts 10 ms and only one may be queued, so any longer stall of the parent idles the verifier. With 12% and 26% of the CPU withheld, it was 89% and 67% busy.

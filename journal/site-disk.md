@@ -87,5 +87,6 @@ At fb9dd0c, both scenarios then ran twice with etcd, each on 16 quiet cores, wit
 | `district-power-cut` | 6,023; 6,039 | 2.85; 2.75 s from the repair | 0.36; 0.39 s at p99, outside faults |
 
 Before the release, `district-power-cut` ran once more in that way, at 4ac2a734. It gave 6,082 tokens/s with no refusals, and its slowest resume took 2.26 s. Both checkers passed it, phones ran 1 ms late at p99, and the host withheld no CPU.
+They also passed `cut-off-station` at 2c52299b, which gave 13,506 with no refusals, and resumed within 3.03 s by the second checker. Its phones were as punctual, and 0.1% was withheld.
 
 A home that is killed while it is cut off has not been run on quiet cores.
