@@ -73,14 +73,14 @@ On shared cores, the 20 servers did not start within 90 s, nor the real model wi
 ### The last pass
 
 This ran at c4edd715, on 16 cores of a Xeon virtual machine whose other 16 were busy. The host withheld 11% of the check's CPU.
-No run had a wrong, changed, lost, revived or leaked token. Two rows about waits were broken.
+No run had a wrong, changed, lost, revived or leaked token. Only rows about waits were broken.
 
 | Rows | Verdict |
 | --- | --- |
 | P31 | **Broken** after power cuts in five of the six runs that had [caches](bugs/cold-caches-after-a-power-cut.md). The check's own lag covers the worst excess only in run 303. Held without caches. |
 | P36 | **Broken** in run 305 by [one wait of 2.27 s](bugs/planned-moves-over-budget.md) after a drain, with no lag. That phone had asked on six links. |
 | P77, P78 | Held on 20 servers with one dead; see below |
-| P76 | Held in run 306. The first pass broke it, and that bug is still open. |
+| P76 | Held in run 306, but **broken** in [run 315](#after-the-last-fix) |
 | P38, P72, P74 | Held in run 307, which did not reach its case of `Find` with a dead primary |
 | P55 to P57, P66 to P68, P79 | Held in two storms, with 16,415 checks of a session against the read-back. Phones of 0.4.0 were shown 123,450 tokens in one. |
 | P14, P15, P47 to P52, P59, P60, P80 | Held in 14 single cases with 225 checks, among them those of both releases' real clients |
@@ -103,6 +103,22 @@ Run 305's resumes were far later than the 0.41 s of run 203, and were not traced
 It could not, since I gave it only power cuts, and they came 2 to 6 s apart. It does show that nine in a row, each with a bad disk, lose no text.
 
 Of 21 older scripts that each reproduce a bug, 17 passed. Four about damaged or locked files gave no verdict, since they open files that only 0.4.0 has.
+
+### After the last fix
+
+One change came later: [a blank recovery asks the fleet](bugs/former-candidate-that-nobody-remembers.md) (6e52c9e3). So wipes and power cuts were repeated at 6264f6e8, side by side on five or six cores each. Again no text was harmed.
+
+| Run | Layout | Faults | Result | Tokens | Late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 311 | `spares` | 5 | Held | 133,114 | 288 / 129 |
+| 312 | `etcd` | 9 | Held | 164,509 | 220 / 0 |
+| 314 | `small-hub` | 4 | **Broken**: P31, by 7 resumes after the power cut, up to 0.10 s late against a lag of 0.27 s | 65,677 | 145 / 0 |
+| 315 | `site` | 4 | **Broken**: P76, by 31 resumes when the site restarted during a cut, up to 1.30 s late with no lag | 112,532 | 303 / 0 |
+
+A storm held, with 4,147 checks against the read-back. So did five older scripts about absent servers and outages of etcd.
+
+On ten real servers, a cell's home was moved, and 1.5 or 32 s later all eight candidates were wiped. The cell was served 2.7 s after their start, or 4.7 to 5.0 s with another server dead, and a finished reply came back exact.
+But it also did so at c4edd715, for a reason that was not traced. So these four trials do not show that the fix is what saved it.
 
 ### The jobs on ten cores
 

@@ -24,7 +24,7 @@ If no candidate and no server of the record has a whole copy, a recovery first a
 Silent servers get 2 s, which is all that it can cost. A founding waits for all but one, but here two dead servers anywhere in a large fleet would then keep the cell dark.
 
 It met 24 random histories on 10 to 16 simulated servers, some with power cuts or an outage of the store. Each cell was served within 2.6 s. Twenty got their reply back, and in four it had expired and stayed gone.
-The sweeps of `chaos` ran before this fix, and it has not run on real processes.
+The sweeps of `chaos` ran before this fix. [On ten real servers](../promise-checks.md#after-the-last-fix) a reply came back exact after all eight candidates were wiped, and a dead outsider cost about 2 s. The code before the fix also kept that reply, so the loss has not been reproduced on real processes.
 
 ## What is left
 
