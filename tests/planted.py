@@ -85,7 +85,7 @@ BUGS = {
     "a recovery that is content with two disks": [
         (claims._recover, "if poll.short:", "if False:"),
         (claims._recover, "tuple(poll.awaited))", "())"),
-        (Election._decide, "if poll.short:", "if False:"),
+        (Election._decide, "poll.short or ", ""),
         (Inheritance.review, "census_at >= self.began_at or (", "(self._merged and self._record.quorum) or ("),
     ],
     "a store that is believed after any break": [
