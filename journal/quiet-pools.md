@@ -74,6 +74,8 @@ In 9700638 batches take 120 ms, so no helper could host, and none of nine replie
 Of 243 uneven fleets from seed 6300000, on a slightly earlier form of these rules, three had dark cells of that last kind: 6300133, 6300219 and 6300244.
 At b7d6195d, 194 more from 6500000 and 6700000 kept every promise. So did all but one of 81 plain ones from 6600000. No wait or resume was late in any.
 
+At 260a3adc, one of 758 uneven fleets from 7100000 failed, and the batch was stopped short of 1,000. In 7100016 no new request of one cell got a token for 16.1 s. That was not traced.
+
 In 6600019 the checker found three tokens in a cache that no listed batch had added. [A trial batch had left them](bugs/batch-behind-a-trial-batch.md).
 
 Simulated once each at about eb1fab62, `full-heirs`, `helper-lost`, `crowd-asks`, `slow-verifier` and both trains kept every promise. Their longest wait that is allowed 2 s was `helper-lost`'s 1.71 s, against 1.80 at 07afceb4.
