@@ -22,7 +22,7 @@ The primary touches the current one, and any that a request names, once it is a 
 The primary's status names the version, and a phone fetches it when its app next asks. Pushing it would send 32 MB at once in the worst case, also to phones that never ask again, and a new primary would not know who has it.
 Fetching costs one round trip after a change. The bench's first-token times include that, as `waited_s`; measured from the `ask` event alone, p99 is 0.06 s less.
 
-A phone with no drafter gets a mark in place of the text, which works in any chat template. It counts only in the first block after a named prefix, since otherwise a rider could type one.
+A phone with no drafter gets a mark in place of the text, which works in any chat template. It first counted only in the first block after a named prefix, since otherwise a rider could type one. That [let it reach the model](bugs/mark-reached-the-model.md).
 Such a phone cannot upload the text, so after a move [the new cell fetches it](bugs/notice-is-unknown-after-a-move.md).
 
 ## One rule for the cache

@@ -299,13 +299,15 @@ def test_riders_who_move_finish_with_their_old_notice_and_go_on_with_the_new_cel
     assert sum(bool(reply.moves) for reply in checker.replies.values()) > 8
 
 
-def test_a_mark_that_a_rider_types_stays_text():
+def test_a_mark_that_a_rider_types_is_never_filled_in():
     sim = quiet()
     notice, app = publish(sim, CLOSED), App(sim)
     typed = app.notice().spelled
     for said in notices.Notice(), replace(notice, text=None):
-        app.ask(said, typed)
-        assert app.reply() == target(chat(notice if said.version else said, typed))
+        with pytest.raises(UserError, match="only in a system message"):
+            app.ask(said, typed)
+        app.ask(said, typed[:24])
+        assert app.reply() == target(chat(notice if said.version else said, typed[:24]))
 
 
 def test_a_cell_returns_to_a_home_whose_notices_keep_changing():

@@ -12,6 +12,7 @@ import msgspec
 from draftcell.errors import UserError
 from draftcell.models.text import ChatMessage, Text, Tool
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_PROMPT_BYTES
+from draftcell.protocol.marks import MARKED
 
 CUTS_KEPT = 20_000
 # Where each earlier turn ended. Without these, every turn would render the chat once for each turn before it.
@@ -23,7 +24,10 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
     """The prefix and the prompt for the assistant's next turn. Joined, they are `text.chat_prompt(messages, tools)`.
 
     A cell may share the first block among riders, so it ends before anything that the rider said.
+    It would fill in a notice's mark wherever that stood, so one that a rider could have typed is refused.
     """
+    if MARKED.search(msgspec.json.encode([turn for turn in messages if turn.role != "system"]).decode()):
+        raise UserError("the mark of a notice may stand only in a system message")
     whole = text.chat_prompt(messages, tools)
     if len(whole) > MAX_PROMPT_BYTES:  # no cell takes it, and each cut would cost as much again
         return (), whole

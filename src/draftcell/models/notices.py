@@ -10,7 +10,9 @@ from msgspec import Struct
 from draftcell.errors import UserError
 from draftcell.models.text import Tool
 from draftcell.models.tools import TOOL_NAME, tool_grammar
-from draftcell.protocol.limits import MAX_NOTICE_BYTES
+from draftcell.protocol.limits import MAX_GRAMMAR_BYTES, MAX_NOTICE_BYTES
+from draftcell.protocol.marks import MARKED
+from draftcell.protocol.nesting import TOO_DEEP, too_deep
 from draftcell.protocol.phone import NOTICE_MARK, SESSION_ID_BYTES
 
 PUBLISH_WITHIN_S = 6.0  # that a server waits for one to be saved and prefilled
@@ -47,6 +49,8 @@ class _Function(Tool, frozen=True, forbid_unknown_fields=True):
 
 def checked(body: bytes) -> str:
     """A posting as it is saved. Chat templates trim messages, so the text is trimmed, and then reads alike in all."""
+    if too_deep(body):
+        raise UserError(f"in a notice, {TOO_DEEP}")
     try:
         posting = msgspec.json.decode(body.decode("utf-8-sig"), type=Posting)
         tools = msgspec.convert([tool.get("function", tool) for tool in posting.tools], list[_Function])
@@ -57,8 +61,10 @@ def checked(body: bytes) -> str:
         raise UserError(f"the notice and its tools have {size} bytes, and may have {MAX_NOTICE_BYTES}")
     if len({tool.name for tool in tools if re.match(TOOL_NAME, tool.name)}) < len(tools):
         raise UserError("tools must each have a name of their own, of up to 64 letters, digits, _ . or -")
-    if tools:
-        tool_grammar(tools)  # which raises for a schema that no phone could use
+    if tools and (size := len(tool_grammar(tools).encode())) > MAX_GRAMMAR_BYTES:  # it raises for a bad schema
+        raise UserError(f"the grammar for the notice's tools has {size} bytes, and may have {MAX_GRAMMAR_BYTES}")
+    if MARKED.search(saved.decode()):
+        raise UserError("a notice may not contain the mark of a notice")
     return saved.decode()
 
 
@@ -68,4 +74,6 @@ def version_of(saved: str) -> str:
 
 
 def read(saved: str) -> Notice:
-    return msgspec.structs.replace(msgspec.json.decode(saved, type=Notice), version=version_of(saved))
+    """One that was saved with no limit on its depth gives only its text, since no phone could use such tools."""
+    usable = saved.partition(',"tools":')[0] + "}" if too_deep(saved.encode()) else saved
+    return msgspec.structs.replace(msgspec.json.decode(usable, type=Notice), version=version_of(saved))

@@ -1,8 +1,9 @@
 // A chat as blocks, cut so that each turn's request begins with the blocks and the prompt of the turn before.
 import { PhoneError } from "../error.js";
-import { MOST_BLOCKS, MOST_PROMPT_BYTES } from "../limits.js";
+import { demand, MOST_BLOCKS, MOST_PROMPT_BYTES } from "../limits.js";
 import { commonLength } from "../quoting.js";
 
+const MARKED = /\ufdd2[0-9a-f]{24}/;
 const sharedStart = (one, other) => one.slice(0, commonLength(one, other)).replace(/[\ud800-\udbff]$/, "");
 
 export class Blocks {
@@ -16,6 +17,9 @@ export class Blocks {
 
   /** The `prefix` and the `prompt` for the assistant's next turn. */
   of(messages, tools) {
+    // The cell would fill in a notice's mark wherever it stood, so one that a rider could have typed is refused.
+    const spoken = JSON.stringify(messages.filter(({ role }) => role !== "system"));
+    demand(!MARKED.test(spoken), "the mark of a notice may stand only in a system message");
     const whole = this.#text.prompt(messages, tools);
     if (whole.length > MOST_PROMPT_BYTES) return { prefix: [], prompt: whole };
     const cuts = new Set([this.#firstCut(messages, tools, whole)]);

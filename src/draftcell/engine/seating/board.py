@@ -25,7 +25,7 @@ from draftcell.sessions.lines import line_of
 from draftcell.sessions.session import Session
 
 FRESH_PART = 1 / 3  # of the retention
-BROUGHT_S = 30.0  # for which another cell's notice is kept, since it may expire there
+BROUGHT_S = 1.0  # for which another cell's notice is kept. That cell counts only a fetch as a use.
 
 
 class Arrival(NamedTuple):
@@ -53,6 +53,7 @@ class Board:
         self._now = 0.0  # at the last tick
         self._latest: Session | None = None
         self._stale = True  # another copy may have brought versions
+        self._saving = 0  # versions that are in the table, and not yet on the disks
         self._arrivals: list[Arrival] = []
 
     @property
@@ -72,10 +73,11 @@ class Board:
         return encode(Posted(self.version, text, json(notice.tools).decode()))
 
     def find(self, version: str) -> Notice | None:
-        """A request names it, so it is kept for that request's retries too."""
+        """A request names it, so its retention begins again. The latest one's begins when it is replaced."""
         if (session := self._table.get(bytes.fromhex(version))) is None or session.head.phone != OPERATOR:
             return self._brought[version][0] if version in self._brought else None
-        self._keep(session)
+        if session is not self._latest and session.touched != self._table.clock:
+            self._scheduler.touch(session)
         return self.current if version == self.current.version else notices.read(session.head.request.prompt)
 
     def brought(self, saved: str) -> None:
@@ -96,7 +98,11 @@ class Board:
         for arrival in list(self._arrivals):
             if now < arrival.until and any(map(self._ahead.pending, arrival.requests)):
                 break
-            self.current = self._arrivals.pop(0).notice
+            self._arrivals.pop(0)
+            if self._saving or self._arrivals or (self._latest and self._latest.id.hex() == arrival.notice.version):
+                self.current = arrival.notice
+            else:  # another copy has brought a later one meanwhile
+                self._load()
             arrival.done("")
 
     def close(self) -> None:
@@ -104,10 +110,11 @@ class Board:
 
     def _load(self) -> None:
         versions = sorted(self._table.owned_by({owner(OPERATOR)}), key=lambda session: session.rank)
-        self._stale, self._latest, self.current = False, versions[-1] if versions else None, Notice()
+        self._stale, self._latest, notice = False, versions[-1] if versions else None, Notice()
         for session in versions[-VERSIONS_KEPT:]:
-            self.current = notices.read(session.head.request.prompt)
-            self.openings.add(self.current)
+            self.openings.add(notice := notices.read(session.head.request.prompt))
+        if not (self._saving or self._arrivals):  # those are told in their turn
+            self.current = notice
 
     def _keep(self, session: Session) -> None:
         """In the present line, since a successor with a shorter retention closes the others before it serves."""
@@ -127,10 +134,12 @@ class Board:
         session.finish, session.rank = Finish.LENGTH, scheduler.primary.next_rank(last.rank if last else (0, 0))
         for each in filter(None, (last, session)):  # the last one's retention runs from now
             scheduler.touch(each)
+        self._saving += 1
         scheduler.outbox.when_saved(partial(self._arrive, notice, done))
         scheduler.outbox.flush()
 
     def _arrive(self, notice: Notice, done: Callable[[str], object]) -> None:
+        self._saving -= 1
         self.openings.add(notice)
         requests = list(self.openings.expected(notice))
         self._arrivals.append(Arrival(notice, done, self._now + PREFILL_WITHIN_S, requests))

@@ -12,9 +12,9 @@ from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
+from draftcell.protocol.marks import MARKED, MAX_MARKS
 from draftcell.protocol.phone import (
     MISSING_TEXT,
-    NOTICE_MARK,
     Ask,
     Blocks,
     Compose,
@@ -30,8 +30,6 @@ from draftcell.sessions.table import Table
 from draftcell.sessions.texts import by_digest
 
 STORED_ONCE_S = 60  # the span of a file of sessions at the usual retention. Each file has its own copy of a block.
-
-MARKED = re.compile(NOTICE_MARK + "([0-9a-f]{24})([0-9a-f]{8})?")  # its hash, and its cell
 
 Charge = Callable[[float], object]  # takes seconds of the server
 
@@ -50,6 +48,10 @@ class UnknownNoticeError(MissingTextError):
     def __init__(self, name: bytes, cell: int | None) -> None:
         super().__init__("that notice has expired, or its cell is out of reach; ask with the current one")
         self.name, self.cell = name, cell
+
+
+class BadMarksError(MissingTextError):
+    code = "bad_request"
 
 
 class Composer:
@@ -95,15 +97,20 @@ class Composer:
         return request
 
     def _noticed(self, blocks: list[str], charge: Charge) -> list[str]:
-        """A mark counts only in the first block after any named prefix. In a chat, a rider's words are never there."""
-        place = int(len(blocks) > 1 and blocks[0] in self._named().texts.values())
-        if mark := MARKED.search(block := blocks[place]):
+        """No mark may reach the model. Blocks keep their places, since a later request may quote them by number."""
+
+        def text_of(mark: re.Match[str]) -> str:
             charge(REQUEST_S)
             if (notice := self.find_notice(mark[1])) is None:
                 raise UnknownNoticeError(bytes.fromhex(mark[1]), int(mark[2], 16) if mark[2] else None)
-            blocks[place] = block[: mark.start()] + self.openings.escaped(notice) + block[mark.end() :]
-            charge(len(blocks[place]) * READ_BYTE_S)
-        return blocks
+            charge(len(text := self.openings.escaped(notice)) * READ_BYTE_S)
+            return text
+
+        if not (marks := MARKED.findall("".join(blocks))):
+            return blocks
+        if len(marks) > MAX_MARKS or marks != [mark for block in blocks for mark in MARKED.findall(block)]:
+            raise BadMarksError(f"prompt may have {MAX_MARKS} marks of notices at most, each within one block")
+        return [MARKED.sub(text_of, block) for block in blocks]
 
     def _blocks(self, phone: str, ask: Compose, stored: dict[str, str], charge: Charge) -> Iterator[str]:
         """The prefix's blocks and then the prompt. Quoted ones that the disk has already are added to `stored`."""

@@ -8,7 +8,6 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
-from jinja2 import TemplateError
 from tokenizers import Tokenizer
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from transformers.convert_slow_tokenizer import bytes_to_unicode
@@ -161,7 +160,7 @@ class RealText:
             prompt, defused = str(apply(*chat)), _changed(chat, markers.defused) if checked else chat
             if defused != chat and markers.count(prompt) - markers.count(str(apply(*defused))):
                 raise ValueError("it would make one of the model's markers of their text")
-        except (TemplateError, ValueError, TypeError) as error:
+        except Exception as error:  # a template is a program, and odd tools can make it raise anything
             raise UserError(f"the chat template of {self._name} refuses these messages: {error}") from error
         return prompt
 

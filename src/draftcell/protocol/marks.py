@@ -1,0 +1,8 @@
+"""A notice's mark, which stands for its text anywhere in a request."""
+
+import re
+
+from draftcell.protocol.phone import NOTICE_MARK
+
+MARKED = re.compile(NOTICE_MARK + "([0-9a-f]{24})([0-9a-f]{8})?")  # its hash, and its cell
+MAX_MARKS = 8

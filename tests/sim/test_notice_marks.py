@@ -1,0 +1,51 @@
+"""A notice's mark never reaches the model, and each use of it keeps the notice."""
+
+from msgspec.structs import replace
+from sim.test_notices import CLOSED, OPEN, SYSTEM, App, publish, quiet
+from simulated import target
+
+from draftcell.protocol.marks import MAX_MARKS
+from draftcell.protocol.phone import Request
+
+
+def request_of(blocks):
+    return Request(blocks[-1], 7, 10, prefix=tuple(blocks[:-1]))
+
+
+def answer(app, blocks):
+    app.session = app.phone.ask(request_of(blocks), app)
+    return app.reply()
+
+
+def test_a_mark_is_filled_in_wherever_it_stands():
+    sim = quiet()
+    publish(sim, CLOSED)
+    app = App(sim)
+    mark = app.notice().spelled
+    for blocks in ["Hi. ", mark, "?"], [SYSTEM, "Hi. ", f"{mark}?"], [mark, f" {mark}?"]:
+        assert answer(app, blocks) == target(request_of(["".join(blocks).replace(mark, CLOSED)]))
+    for blocks in [mark * (MAX_MARKS + 1)], [mark[:9], mark[9:]], [mark[:27], mark[27:]]:
+        assert answer(app, blocks) == [] and app.error.code == "bad_request"
+
+
+def test_a_request_keeps_its_session_after_an_edit_of_the_prefix_before_its_mark():
+    sim = quiet()
+    publish(sim, CLOSED)
+    app = App(sim)
+    blocks = SYSTEM, app.notice().spelled, "Lifts?"
+    before = answer(app, blocks), app.session.id
+    sim.reload(replace(sim.fleet, prefixes={"help": "Be kind. " * 40}))
+    app.phone.close()
+    app = App(sim)  # or it would quote its first session
+    assert (answer(app, blocks), app.session.id) == before
+
+
+def test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use():
+    sim = quiet(retention_s=45)
+    publish(sim, CLOSED)
+    app = App(sim)
+    mark = app.notice().spelled
+    publish(sim, OPEN)
+    for idle_s in 12, 42:
+        sim.run_for(idle_s)
+        assert answer(App(sim, f"rider{idle_s}"), [mark, "?"]) == target(request_of([f"{CLOSED}?"]))
