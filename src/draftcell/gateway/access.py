@@ -25,6 +25,10 @@ class Access:
         caller = repr((http.headers.get(hdrs.AUTHORIZATION, ""), salt))
         return hmac.digest(self._secret, caller.encode(), "sha256")[:16]
 
+    def allows(self, header: str) -> bool:
+        given = header.encode(errors="replace")
+        return not self.api_keys or any(hmac.compare_digest(given, f"Bearer {key}".encode()) for key in self.api_keys)
+
     def check(self, http: web.Request) -> None:
         origin = http.headers.get(hdrs.ORIGIN)
         if origin is not None and not listed(origin, self.origins):
@@ -33,8 +37,7 @@ class Access:
         if http.path == "/health" or is_preflight(http):  # probes and preflights carry no key
             return
         if self.api_keys:
-            given = http.headers.get(hdrs.AUTHORIZATION, "").encode(errors="replace")
-            if not any(hmac.compare_digest(given, f"Bearer {key}".encode()) for key in self.api_keys):
+            if not self.allows(http.headers.get(hdrs.AUTHORIZATION, "")):
                 raise ApiError(HTTPStatus.UNAUTHORIZED, "invalid_api_key", "the API key is missing or wrong")
         elif http.method in (hdrs.METH_GET, hdrs.METH_HEAD) and not LOCAL_HOST.fullmatch(http.host):
             # A page that has pointed its own name at loopback sends no Origin when it reads.

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -32,6 +32,7 @@ from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory
 from draftcell.gateway.stations import Stations
 from draftcell.models.text import Text
+from draftcell.net.callers import callers
 from draftcell.protocol.phone import Circle, Request
 from draftcell.protocol.requests import TOO_LONG, objection
 
@@ -108,11 +109,11 @@ class Gateway:
             app.router.add_get("/station", partial(self._station, self._stations))
             app.router.add_put("/station", partial(self._move, self._stations))
         # Cancelling a handler whose caller has gone is what gives its seat back.
-        runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=SHUTDOWN_S)
+        runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
         forgetting = asyncio.create_task(self._memory.keep_forgetting(self._holding_text))
         try:
-            async with listen(cast("web.Server", runner.server), host, port, tls) as bound:
+            async with listen(callers(runner, self._access.allows), host, port, tls) as bound:
                 yield bound
         finally:
             forgetting.cancel()

@@ -7,6 +7,7 @@ import ssl
 from collections.abc import AsyncIterator, Callable
 
 from draftcell.errors import UserError
+from draftcell.protocol.limits import HELLO_WITHIN_S
 
 BACKLOG = 1024
 
@@ -19,12 +20,12 @@ async def listen(
 
     So each caller that it accepts brings in those behind it. A lack of files is left to uvloop, which sheds callers.
     """
-    loop = asyncio.get_running_loop()
+    loop, within_s = asyncio.get_running_loop(), HELLO_WITHIN_S if tls else None
     opening: set[asyncio.Task[None]] = set()
 
     async def adopt(connection: socket.socket) -> None:
         with contextlib.suppress(OSError):  # the caller hung up, or failed its TLS handshake
-            await loop.connect_accepted_socket(serve, connection, ssl=tls)
+            await loop.connect_accepted_socket(serve, connection, ssl=tls, ssl_handshake_timeout=within_s)
 
     def serve_all() -> asyncio.Protocol:
         for queue in queues:
@@ -35,7 +36,9 @@ async def listen(
         return serve()
 
     try:
-        server = await loop.create_server(serve_all, host, port, backlog=BACKLOG, ssl=tls, start_serving=False)
+        server = await loop.create_server(
+            serve_all, host, port, backlog=BACKLOG, ssl=tls, ssl_handshake_timeout=within_s, start_serving=False
+        )
     except OSError as error:
         raise UserError(f"cannot listen on {host}:{port}: {error.strerror}") from error
     with contextlib.closing(server), contextlib.ExitStack() as copies:

@@ -291,6 +291,7 @@ async def listen(
         use_aiofastnet=True,  # which accepts through the socket's own method
         ssl=tls,
         ssl_handshake_timeout=HELLO_WITHIN_S if tls else None,
+        ssl_shutdown_timeout=CLOSE_WITHIN_S if tls else None,
         ssl_incoming_bio_size=TLS_BUFFER_BYTES if tls and by_radio else None,
         ssl_outgoing_bio_size=TLS_BUFFER_BYTES if tls and by_radio else None,
         backlog=4096,

@@ -6,7 +6,6 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
-from typing import cast
 
 import aiofastnet
 import msgspec
@@ -17,7 +16,8 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
-from draftcell.net.credentials import Credentials
+from draftcell.net.callers import callers
+from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.gate import Gate
 from draftcell.net.security import Security
 from draftcell.protocol.admin import Erasure
@@ -31,6 +31,7 @@ from draftcell.server.metrics.survey import Survey
 
 CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
+CALLERS: tuple[Audience, ...] = (*READERS, "notices", "reload")
 CALLERS_FAULTS = (HttpProcessingError, ConnectionError)
 SESSIONS_A_STEP = 200  # between these, the batch loop runs
 PAGE = Path(__file__).with_name("page")
@@ -126,12 +127,16 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
     log = logging.getLogger("aiohttp.server")
     # The report of a malformed request quotes it, token and all.
     log.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], CALLERS_FAULTS)))
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5, keepalive_timeout=IDLE_S)
+    runner = web.AppRunner(app, shutdown_timeout=0.5)
     await runner.setup()
+
+    def good(header: str) -> bool:
+        return any(security.credentials.allows(audience, header) for audience in CALLERS)
+
     try:
         server = await aiofastnet.create_server(
             asyncio.get_running_loop(),
-            cast("web.Server", runner.server),
+            callers(runner, good, keepalive_timeout=IDLE_S),
             sock=(gate := Gate(host, port)),
             ssl=security.server_tls,
             ssl_handshake_timeout=HELLO_WITHIN_S if security.server_tls else None,

@@ -16,6 +16,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from draftcell.errors import UserError
+from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.protocol.phone import File
 from draftcell.textfile import LFS_POINTER, NOT_FETCHED
 
@@ -26,6 +27,8 @@ TAKES_GZIP = re.compile(rb"\naccept-encoding:.*gzip", re.IGNORECASE)
 CHUNK_BYTES = 32_768  # acks get in between two of these
 CATCH_UP_S = 0.01  # the front naps, so its timers are late
 STALLED_S = 60.0
+MOST_REQUESTS = 32  # on one connection
+LAST = "Connection: close\r\n"
 TCP_NOTSENT_LOWAT = 25  # `socket` lacks it in a Python that was built for old systems, such as conda-forge's
 FOR_PAGES = "Access-Control-Allow-Origin: *\r\nCross-Origin-Resource-Policy: cross-origin\r\n"
 FOUND = (
@@ -75,18 +78,30 @@ class Downloads:
         return asyncio.StreamReaderProtocol(asyncio.StreamReader(), self._serve) if REQUEST_LINE.match(start) else None
 
     async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Whoever knows no file is a stranger, and gets one answer."""
         with suppress(OSError, EOFError, asyncio.LimitOverrunError):
             # Or the kernel would take megabytes for each phone that is slow to read.
             writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, CHUNK_BYTES)
-            while asked := REQUEST_LINE.match(await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), STALLED_S)):
-                head, body = self._answer(asked[2].decode(), TAKES_GZIP.search(asked.string) is not None)
-                writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode())
-                for start in range(0, len(body) if asked[1] == b"GET" else 0, CHUNK_BYTES):
-                    await self._turn(len(chunk := body[start : start + CHUNK_BYTES]))
-                    writer.write(chunk)
-                    async with asyncio.timeout(STALLED_S):
-                        await writer.drain()
+            writer.transport.set_write_buffer_limits(1)  # so that nothing is left to wait for at the close
+            left = MOST_REQUESTS
+            while left:
+                request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), HELLO_WITHIN_S)
+                if not (asked := REQUEST_LINE.match(request)):
+                    break
+                head, body = answer = self._answer(asked[2].decode(), TAKES_GZIP.search(request) is not None)
+                left = 0 if answer is MISSING else left - 1
+                await self._send(writer, f"{head}{'' if left else LAST}Content-Length: {len(body)}\r\n\r\n".encode())
+                await self._send(writer, body if asked[1] == b"GET" else b"")
+            writer.close()
+            return
         writer.transport.abort()
+
+    async def _send(self, writer: asyncio.StreamWriter, data: bytes) -> None:
+        for start in range(0, len(data), CHUNK_BYTES):
+            await self._turn(len(chunk := data[start : start + CHUNK_BYTES]))
+            writer.write(chunk)
+            async with asyncio.timeout(STALLED_S):
+                await writer.drain()
 
     def _answer(self, digest: str, takes_gzip: bool) -> tuple[str, bytes]:
         if (held := self.files.get(digest)) is None:

@@ -9,7 +9,6 @@ import socket
 import sys
 from contextlib import suppress
 from time import monotonic
-from typing import cast
 
 import msgspec
 
@@ -22,7 +21,9 @@ from draftcell.server.front.process import Phone, PhoneLinks, ServerEnd, main
 from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN
 
 NAP_MS = 2
-MOST_UNSENT_BYTES = 64 << 20
+MOST_UNSENT_BYTES = 16 << 20  # for one worker. Messages up to `SHORT_BYTES` may add as much again.
+SHORT_BYTES = 1024
+BEHIND = "the server's process for that cell is too far behind to take this message"
 RESTARTING = "the server's process for that cell is starting again"
 
 
@@ -35,10 +36,10 @@ class WorkerEnd(ServerEnd):
         self._front = front
         self._up = up
         self._unsent = bytearray()
+        self._waiting_bytes = 0  # those, and the events'
         up.setblocking(False)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._down = cast("asyncio.Transport", transport)
         self._front.joined(self)
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -51,6 +52,16 @@ class WorkerEnd(ServerEnd):
         if not self._events:
             self._front.look_soon()
         self._events.append((kind, number, data, monotonic()))
+        self._waiting_bytes += len(data)
+        if self._waiting_bytes > MOST_UNSENT_BYTES and kind == MESSAGE:
+            self._shed(number, len(data))
+
+    def _shed(self, number: int, size: int) -> None:
+        """The link that adds to a long queue gives way, so that a flood ends neither the worker nor other links."""
+        if size > SHORT_BYTES or self._waiting_bytes > 2 * MOST_UNSENT_BYTES:
+            self._events[-1] = CLOSE, number, BEHIND.encode(), monotonic()
+            self._waiting_bytes -= size
+            self.links.pop(number).close(BEHIND)
 
     def holds_back(self, until: float) -> bool:
         """Pass on what has come, unless the worker is away until then."""
@@ -63,8 +74,7 @@ class WorkerEnd(ServerEnd):
         self._events = []
         with suppress(OSError):  # it is behind, or it has ended, which the other socket will say
             del self._unsent[: self._up.send(self._unsent)]
-        if len(self._unsent) > MOST_UNSENT_BYTES:
-            self._down.abort()
+        self._waiting_bytes = len(self._unsent)
 
 
 class SharedFront(PhoneLinks):
