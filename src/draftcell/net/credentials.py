@@ -19,6 +19,7 @@ from draftcell.errors import TokenError, UncheckedError, UserError
 from draftcell.net.rider_keys import ALGORITHMS, RiderKeys
 from draftcell.protocol.access import Grant
 from draftcell.protocol.limits import MAX_NAME_CHARS
+from draftcell.protocol.phone import REVOKED
 from draftcell.settings import RiderSettings
 from draftcell.textfile import read_text
 
@@ -72,7 +73,7 @@ class Credentials:
     def confirm(self, grant: Grant, revocable: bool = True) -> None:
         """Raise `TokenError` if a token that was once accepted is no longer good."""
         if revocable and grant.name in self._revoked:
-            raise TokenError("the token has been revoked")
+            raise TokenError(REVOKED)
         if grant.expires <= time.time():
             raise TokenError("the token has expired")
         if self._secrets and grant.signer not in self._secrets and grant.signer not in self.riders.keys:

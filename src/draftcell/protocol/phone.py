@@ -55,6 +55,7 @@ class Circle(Struct, array_like=True, frozen=True, gc=False):
 
     secret: Annotated[bytes, Meta(min_length=16, max_length=32)]
     chars: Count = 0  # at the start of the text, that they may share
+    erasures: tuple[bytes, ...] | None = None  # for text from a phone's memory: any other erasure of it stops the ask
 
 
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
@@ -363,6 +364,7 @@ class Kept(Message, tag=26):
 
 
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
+ERASED_SINCE = "erased"  # an error's code, for `Circle.erasures`
 
 FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire | Look
 Answer = Admit | Ack | Wait | Refuse | Error
@@ -370,6 +372,7 @@ ToPhone = Status | Prefixes | Answer | Kept | Posted
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
+REVOKED = "the token has been revoked"
 
 encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)

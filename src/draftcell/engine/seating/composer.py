@@ -14,6 +14,7 @@ from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
 from draftcell.protocol.marks import MARKED, MAX_MARKS
 from draftcell.protocol.phone import (
+    ERASED_SINCE,
     MISSING_TEXT,
     Ask,
     Blocks,
@@ -25,6 +26,7 @@ from draftcell.protocol.phone import (
     encode,
     session_id,
 )
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 from draftcell.sessions.table import Table
 from draftcell.sessions.texts import by_digest
@@ -52,6 +54,10 @@ class UnknownNoticeError(MissingTextError):
 
 class BadMarksError(MissingTextError):
     code = "bad_request"
+
+
+class ErasedTextError(MissingTextError):
+    code = ERASED_SINCE
 
 
 class Composer:
@@ -85,16 +91,25 @@ class Composer:
 
     def compose(self, phone: str, ask: Ask, charge: Charge) -> Request:
         """Text is charged for as it is looked up, so a request that then fails has paid too."""
+        asked = self._unerased(phone, ask.request)
         stored = dict(self._named().blocks) if isinstance(ask, Compose) else {}
         given = self._blocks(phone, ask, stored, charge) if isinstance(ask, Compose) else ask.request.blocks
         *prefix, prompt = self._noticed([stored.get(block, block) for block in given], charge)
         charge(len(prefix) * MESSAGE_S)
-        request, known = self.openings.lay_out(phone, replace(ask.request, prefix=tuple(prefix), prompt=prompt))
+        request, known = self.openings.lay_out(phone, replace(asked, prefix=tuple(prefix), prompt=prompt))
         free = stored.keys() & by_digest(request)
         added = sum(len(block.encode()) for block in request.blocks[known:] if block not in free)
         sent = len(encode((ask.passages, ask.request.prompt) if isinstance(ask, Compose) else ask.request.blocks))
         charge(max(added - sent, 0) * (STORED_BYTE_S - READ_BYTE_S))  # what was sent was paid for as it came
         return request
+
+    def _unerased(self, phone: str, request: Request) -> Request:
+        """An ask may be slow to arrive, or be sent again, so only the cell can tell that no erasure came first."""
+        if (circle := request.circle) is None or circle.erasures is None:
+            return request
+        if not set(self._table.erasures.ids(owner(phone))).issubset(circle.erasures):
+            raise ErasedTextError("this phone's sessions have been erased since it recalled that text")
+        return replace(request, circle=replace(circle, erasures=None))
 
     def _noticed(self, blocks: list[str], charge: Charge) -> list[str]:
         """No mark may reach the model. Blocks keep their places, since a later request may quote them by number."""
