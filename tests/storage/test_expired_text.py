@@ -71,7 +71,7 @@ def test_the_prompts_of_a_cell_that_left_the_fleet_file_expire_too(tmp_path):
     with real_fleet(tmp_path, "ab", retention_s=15, model=QUICK) as fleet:
         ask(fleet)
         fleet.write(replace(fleet.settings, cells=()))
-        assert fleet.run("reload").returncode == 0
+        assert fleet.run("apply", "--deleting", 0).returncode == 0
         assert all(holding(fleet, name) for name in "ab")
         until(lambda: not holding(fleet, "ab"), within_s=60)
 

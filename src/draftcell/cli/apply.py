@@ -102,15 +102,23 @@ async def _survey(
     """The servers know of editions that a restored store does not, and those may add to `servers`."""
     answers = await admin.statuses(servers.values())
     known = {found.sealed.id: found.edition or Edition({}, found.sealed.id)} if found.sealed.id else {}
+    unapplied = []
     for name, status in answering(answers).items():
-        if status.edition not in known or not known[status.edition].settings:
-            async with admin.request("GET", servers[name], "/settings", COMMAND_WITHIN_S) as response:
-                known[status.edition] = msgspec.json.decode(await response.read(), type=Edition)
-    last = latest(list(known.values()))
+        if not status.edition:
+            unapplied.append(servers[name])
+        elif status.edition not in known or not known[status.edition].settings:
+            known[status.edition] = await _edition_of(admin, servers[name])
+    own_files = await asyncio.gather(*(_edition_of(admin, server) for server in unapplied))  # any two may differ
+    last = latest([*known.values(), *{msgspec.json.encode(each): each for each in own_files}.values()])
     theirs = _servers(*(file.fleet(each) for each in last if each.settings))
     more = [server for name, server in theirs.items() if servers.get(name) != server and name not in answering(answers)]
     servers.update({server.name: server for server in more})
     return answers | await admin.statuses(more), last
+
+
+async def _edition_of(admin: AdminClient, server: ServerSettings) -> Edition:
+    async with admin.request("GET", server, "/settings", COMMAND_WITHIN_S) as response:
+        return msgspec.json.decode(await response.read(), type=Edition)
 
 
 def _edit(

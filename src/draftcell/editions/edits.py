@@ -43,6 +43,15 @@ def losses(old: Fleet, new: Fleet) -> list[str]:
     return removed + ["retention_s"] * (new.retention_s < old.retention_s)
 
 
+def sparing(old: dict[str, Any], new: dict[str, Any], lost: Container[str]) -> dict[str, Any]:
+    """The new settings, but with those losses undone."""
+    spared = new | {"cells": [*new["cells"], *(cell for cell in old["cells"] if str(cell["id"]) in lost)]}
+    if "retention_s" in lost:
+        spared.pop("retention_s", None)
+        spared |= {key: value for key, value in old.items() if key == "retention_s"}
+    return spared
+
+
 def objections(old: Fleet, new: Fleet, working: Container[str]) -> Iterator[str]:
     """`working` are the servers that are up and not drained."""
     for server in (server for server in old.servers if server.name in working):

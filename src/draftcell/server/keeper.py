@@ -10,7 +10,7 @@ import msgspec
 
 from draftcell.disk.files import write_durably
 from draftcell.editions.edition import Edition, FleetFile
-from draftcell.editions.edits import address
+from draftcell.editions.edits import address, losses, sparing
 from draftcell.editions.shelf import FILE_NAME, LOOK_EVERY_S, Shelf, kept_edition, pack
 from draftcell.errors import UserError
 from draftcell.protocol.admin import Concern
@@ -38,10 +38,26 @@ class Keeper:
         self._launch, self._name, self._signals = launch, launch.name, signals
         self._path = launch.data / FILE_NAME
         self._file = FleetFile(launch.fleet_file)
-        self._edition = kept_edition(launch.data) or Edition(self._file.shared)
         self._one_at_a_time = asyncio.Lock()
         self._seen: object = None  # the store's mark, when nothing was left to do about it
-        self._pending = self._problem = self._unkept = ""
+        self._pending = self._problem = self._unkept = self._spared = ""
+        kept = kept_edition(launch.data)
+        self._edition = kept if kept and kept.id else self._own_settings(kept)
+
+    def _own_settings(self, last: Edition | None) -> Edition:
+        """A start takes every edit of the fleet file but those that delete. To refuse it would darken its cells."""
+        file, edited = self._file, Edition(self._file.shared)
+        if last:
+            last.settings.pop("riders", None)  # which is invalid if the secret has been turned off since
+        if not (last and file.shared and (lost := losses(file.fleet(last), file.fleet(edited)))):
+            return edited
+        self._spared, spared = _unnamed(file, lost), Edition(sparing(last.settings, file.shared, lost))
+        try:
+            file.fleet(spared)
+        except UserError:  # a cell has lost its home too
+            return Edition({})
+        logger.warning("%s: %s", self._name, self._spared)
+        return spared
 
     async def first_fleet(self) -> Fleet:
         said = ""
@@ -51,7 +67,7 @@ class Keeper:
                     return fleet
                 why = f"edition {fleet.edition} has no server of this name"
             else:
-                why = f"{self._file.path} has only this machine's credentials"
+                why = self._spared or f"{self._file.path} has only this machine's credentials"
             if not await self.fetch():
                 if (why := f"{why}, and {self._problem}") != said:
                     logger.warning("%s: waiting for the fleet's settings: %s", self._name, said := why)
@@ -66,7 +82,7 @@ class Keeper:
             self._problem = f"the record store does not answer: {error}"
             return False
         if found.edition and found.edition.follows(self._edition):
-            self._edition, self._problem = found.edition, ""
+            self._edition, self._problem, self._spared = found.edition, "", ""
             return True
         locked = found.value and not found.edition
         self._problem = "its secret does not open the store's" if locked else "nobody has run `draftcell apply` since"
@@ -91,7 +107,7 @@ class Keeper:
 
     def concerns(self) -> Iterator[Concern]:
         pending = self._pending and f"its new {self._pending} waits for `draftcell restart`"
-        return (Concern("settings", text) for text in (self._problem, self._unkept, pending) if text)
+        return (Concern("settings", text) for text in (self._problem, self._spared, self._unkept, pending) if text)
 
     async def obey(self, order: Order, body: bytes = b"") -> str:
         """Returns the edition in force as JSON, or what applies only later."""
@@ -112,7 +128,12 @@ class Keeper:
                 raise UserError(f"{error}; nothing was reloaded") from error
 
     def _to_run(self, file: FleetFile) -> Edition:
-        return self._edition if self._edition.id else Edition(file.shared)
+        """Only `apply` can be told that a deletion is meant, so no edit of the server's own file may make one."""
+        if self._edition.id:
+            return self._edition
+        if lost := losses(file.fleet(self._edition), file.fleet(edited := Edition(file.shared))):
+            raise UserError(_unnamed(file, lost))
+        return edited
 
     async def _check(self, edition: Edition | None) -> str:
         if edition is None:
@@ -183,7 +204,7 @@ class Keeper:
         if pending == "records" or (pending and not edition.id):
             raise UserError(f"{pending}: changing this needs a restart")
         later = await self._reload(until_restart(self._config, fleet))
-        self._file, self._edition, self._pending, self._seen = file, edition, pending, None
+        self._file, self._edition, self._pending, self._seen, self._spared = file, edition, pending, None, ""
         await self._keep()
         me = fleet.server(self._name)
         if pending and me and address(me) != address(self._config.server) and not self._unkept:
@@ -192,8 +213,14 @@ class Keeper:
 
     async def _keep(self) -> None:
         try:
-            if self._edition.id and await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
+            if await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
                 await asyncio.to_thread(write_durably, self._path, pack(self._edition))
             self._unkept = ""
         except OSError as error:
             self._unkept = f"cannot write {self._path}, so it would restart with older settings: {error.strerror}"
+
+
+def _unnamed(file: FleetFile, lost: list[str]) -> str:
+    return (
+        f"an edit of {file.path} deletes saved sessions, which only `draftcell apply --deleting {' '.join(lost)}` does"
+    )
