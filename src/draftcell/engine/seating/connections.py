@@ -129,6 +129,9 @@ class PhoneListener:
         if (host := self._find(cell)) is None:
             connection.close(f"this server no longer holds cell {cell}")
             return
+        # The link may have waited in the lobby, or been judged by a standby with older settings.
+        if not self.confirm(connection, starting=False):
+            return
         self.strangers.discard(connection)
         now, connection.phone = self.clock.time(), connection.grant.name
         connection.account = self.accounts.link(connection.phone)
@@ -139,10 +142,10 @@ class PhoneListener:
             connection.account.linked(connection.offer(self.named), now)
             host.arrived(connection)
 
-    def confirm(self, connection: "PhoneConnection") -> bool:
+    def confirm(self, connection: "PhoneConnection", starting: bool = True) -> bool:
         """Close the link if its token is no longer good. A reply may outlast its token, but no new one may start."""
         try:
-            self._tokens.confirm(connection.grant)
+            self._tokens.confirm(connection.grant if starting else connection.grant._replace(expires=inf))
         except TokenError as error:
             self.deny(connection, str(error), sure=not isinstance(error, UncheckedError))
             return False
