@@ -8,7 +8,6 @@ from sim.test_doubt import reaches_the_mark
 from simulated import LONG, Probe, doubts, flowing, running
 
 from draftcell.cell.former import FormerCandidates
-from draftcell.lab.sim.world import LateError
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim
@@ -253,12 +252,7 @@ def test_so_does_a_recovery_whose_missing_server_answers_just_after_the_claim():
     reaches_the_mark(sim, probe)
 
 
-MISSED = pytest.mark.xfail(strict=True, raises=LateError, reason="former-candidate-that-nobody-remembers.md")
-
-
-@pytest.mark.parametrize(
-    ("down_s", "dead"), [(None, ()), (None, ("s10", "s11")), (0.5, ("s10",)), pytest.param(6, (), marks=MISSED)]
-)
+@pytest.mark.parametrize(("down_s", "dead"), [(None, ()), (None, ("s10", "s11")), (0.5, ("s10",)), (6, ())])
 def test_a_former_home_is_merged_although_every_candidate_has_lost_its_disk(down_s, dead):
     sim, probe = with_a_reply(servers=12)
     sim.reload(at_home(sim.fleet, "s1"))

@@ -482,7 +482,7 @@ MUTANTS = {
     "heir-off-site": (only_the_disk_has_heard_that_a_claim_is_barred, (Inheritance.__init__, AWAY, "False")),
     "site-unrecorded": (
         a_site_that_was_declared_off_starts_again_with_empty_folders,
-        (claims.on_site, "not any(each.whole for each in there.values())", "False"),
+        (claims.on_site, "not any(each.whole or each.damaged for each in there.values())", "False"),
     ),
     "site-dropped-unasked": (
         the_site_has_not_heard_of_a_reload_that_takes_its_disk_away,

@@ -83,6 +83,8 @@ def test_a_cell_in_doubt_must_have_merged_a_former_candidate_that_a_present_serv
         assert sim.record(0).unmerged == ("s7",) and len(sim.primary().node.stored(0)) == 2
         return
     monkeypatch.setattr(Poll, "former", ())
+    monkeypatch.setattr("draftcell.protocol.peer.Record.all_candidates", [])
+    monkeypatch.setattr("draftcell.replication.election.Election._offer", lambda *_: None)
     with pytest.raises(ViolationError, match="which lacks tokens shown"):
         sim.run_for(4)
 

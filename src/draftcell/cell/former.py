@@ -1,7 +1,7 @@
 """The servers that could hold a cell under an earlier fleet file.
 
-Usually the record names them. But if it is lost, or its servers have lost their disks, they may have the only copies.
-So a founding and a recovery wait for them too, until the cell has been served for as long as text is kept.
+The record names them (`replication.holders`), but it may be lost or restored, and they may have the only copies.
+So each server remembers them too, until the cell has been served for as long as text is kept.
 """
 
 from collections.abc import Callable
@@ -45,6 +45,14 @@ class FormerCandidates:
             if former != before.get(cell.id):
                 self._served.pop(cell.id, None)
         self._remember(known)
+
+    def offered(self, cell: int, name: str) -> None:
+        """That server has said that it has a copy."""
+        if name not in self._known[cell]:
+            self._former[cell] = (*self.of(cell), name)
+            self._added.pop(cell, None)
+            self._served.pop(cell, None)
+            self._remember(self._known | {cell: [*self._known[cell], name]})
 
     def served(self, cell: int, clock: int, retention_s: int) -> None:
         """Note a primary's clock, which runs only while the cell is served. A jump counts for little."""

@@ -416,6 +416,8 @@ class Node:
                 resources.cost.cpu.chores += COPIED * len(message.pieces)
             elif isinstance(message, peer.Witness) and not message.poll and cell.replica.spare:
                 self._former.served(message.cell, message.clock, resources.fleet.retention_s)
+            elif isinstance(message, peer.PreVote) and message.offers:
+                self._former.offered(message.cell, sender.name)
             cell.receive(sender, message)
         elif isinstance(message, peer.Witness):
             self._removals.witnessed(message)
@@ -435,7 +437,8 @@ class Node:
         """It may still have a copy of a cell that its fleet file lacks."""
         known = self.copies[asked.cell].record if asked.cell in self.copies else None
         unfit, added_with = peer.Condition(False, False, 0, 0), self._former.added_with(asked.cell)
-        return peer.Witness(asked.cell, asked.poll, known, True, False, unfit, added_with=added_with)
+        former = self._former.of(asked.cell)
+        return peer.Witness(asked.cell, asked.poll, known, True, False, unfit, former=former, added_with=added_with)
 
     def _peer_lost(self, process: str) -> None:
         if not self._stopped:

@@ -62,6 +62,8 @@ class Record(Struct, frozen=True, gc=False):
     open_lines: tuple[Line, ...] = ()  # so that a primary whose disks lack one still closes it
     site: tuple[str, ...] = ()  # the home and its disk, one of which has every write (`replication.site`)
     retention: Retention = (0, 0)  # the latest that a primary has heard of, for successors that have missed it
+    candidates: tuple[str, ...] = ()  # that its primary may have sent text to (`replication.holders`)
+    former: tuple[tuple[str, Stamp], ...] = ()  # candidates, each with the second in which it left
 
     @property
     def term(self) -> int:
@@ -95,6 +97,11 @@ class Record(Struct, frozen=True, gc=False):
         """The servers whose copies it counts on. No ack rests on a reserve that is named without a process."""
         reserve = [self.reserve.name] if self.reserve and self.reserve.start != NO_PROCESS else []
         return list(dict.fromkeys([*self.names, *reserve, *self.unmerged]))
+
+    @property
+    def all_candidates(self) -> list[str]:
+        """Its candidates, present and former."""
+        return [*self.candidates, *(name for name, _ in self.former)]
 
     def went_on_without(self, other: "Record") -> bool:
         """That primary was left out of this one's recovery, and has not heard of it. Its epoch may yet be higher."""
@@ -367,6 +374,7 @@ class PreVote(Message, tag="Canvass"):
     founding: bool = False  # to a server that is no candidate, which answers without taking the cell on
     retention_s: Count = 0  # for which the sender keeps its copy of a cell that has left its fleet file
     unable: bool = False  # the sender cannot take the cell, so spares should run an election too
+    offers: bool = False  # the sender has sessions of the cell, although the record does not name it
 
 
 class Witness(Message):
@@ -381,6 +389,7 @@ class Witness(Message):
     added_with: tuple[str, ...] = ()  # the cell's candidates, if this process saw it added and they are still the same
     waits: Waits = {}
     dismisses: bool = False  # it is the primary, and no swap of its own can name the asker before that confirms a write
+    damaged: bool = False  # its copy was whole until a write was torn, or a file was spoilt
 
 
 class Fetch(Message):

@@ -8,19 +8,21 @@ An epoch's first census may leave out one silent server. That one can acknowledg
 that no other has (`doubt`). A term that a `site` begins by itself leaves out all the rest.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 
-from draftcell.protocol.peer import Member, PreVote
+from draftcell.protocol.peer import Member, PreVote, Record
 from draftcell.replication.claims import Claim
 from draftcell.replication.context import Context
+from draftcell.replication.holders import holders
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 
 
 class Census:
     """Owns the list of processes that this epoch has merged, and the roll call."""
 
-    def __init__(self, context: Context, claim: Claim) -> None:
+    def __init__(self, context: Context, claim: Claim, records: Callable[[], Iterable[Record]] = tuple) -> None:
+        """`records` are those that a successor might now find in the store."""
         self.without = claim.without  # left out of the first census, since this epoch is past any of theirs
         self.taken_at = -inf  # when the last roll call that everyone answered began
         self.left_out: tuple[str, ...] = ()  # of that roll call
@@ -28,7 +30,7 @@ class Census:
         self.recalled: dict[str, tuple[str, ...]] = {}  # former candidates, by the server that has returned with them
         self._context = context
         self._off_site = claim.record.unmerged if claim.on_site else ()
-        self._named = claim.record.holders
+        self._records = records
         self._former = claim.former  # as the others remembered them, for the first census
         self._merged: dict[str, Member] = {}
         self._after: float | None = None
@@ -87,6 +89,6 @@ class Census:
     def _roll(self) -> list[str]:
         if self._after is None:
             return []
-        context, former = self._context, sum(self.recalled.values(), self._former)
-        names = dict.fromkeys([*self._named, *self.left_out, *context.candidates, *former, *context.former()])
+        context, former = self._context, sum(self.recalled.values(), self._former + self._context.former())
+        names = holders([*self.left_out, *context.candidates], self._records(), former, context.in_fleet)
         return [name for name in names if name != context.me.name and name not in (*self.without, *self._off_site)]

@@ -13,12 +13,14 @@ A fourth needs no store: the two machines of a `site` begin a term by themselves
 Waiting times only choose among servers that may all safely claim.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from dataclasses import replace as replace_fields
 
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Record, Waits, Witness
+from draftcell.replication.holders import holders
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import behind_s
 
@@ -56,13 +58,16 @@ class Poll:
     sure: bool = True  # the store has lost no swap, as far as `stored`
     all_heard_s: float = 0.0  # for which it has not been `short`
     emptied: bool = False  # this process dropped its copy or was counted early, and has not caught up since
-    outsiders: tuple[str, ...] = ()  # servers that are no candidates, and that a founding has yet to hear
+    outsiders: tuple[
+        str, ...
+    ] = ()  # servers that are no candidates, and that must be heard since the cell is `forgotten`
     date_s: float = 0.0  # by this server's clock, which may be wrong
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
     cell_site: tuple[str, ...] = ()  # by the fleet file
     tardy: tuple[str, ...] = ()  # far slower to answer than the others
     elsewhere: tuple[str, ...] = ()  # servers that have told a `blank` recovery that they know the cell
     enquiring: tuple[str, ...] = ()  # those that it still gives time to answer
+    in_fleet: Callable[[str], bool] = bool
 
     @property
     def records(self) -> list[Record]:
@@ -94,10 +99,14 @@ class Poll:
         return record is not None and whole.isdisjoint(record.holders)
 
     @property
+    def forgotten(self) -> bool:
+        """No disk that has answered has any trace of the cell, so nothing shows that the record is not an old one."""
+        return not any(witness.whole or witness.lines for witness in self.answers.values())
+
+    @property
     def holders(self) -> list[str]:
         """The servers that may hold the cell."""
-        named = (name for record in (self.record, self.stored) if record for name in record.holders)
-        return list(dict.fromkeys([*self.candidates, *named, *self.former]))
+        return holders(self.candidates, filter(None, (self.record, self.stored)), self.former, self.in_fleet)
 
     @property
     def unheard(self) -> list[str]:
@@ -189,7 +198,7 @@ def on_site(poll: Poll) -> Claim | None:
     there = {member: witness for member, witness in poll.answers.items() if member.name in site}
     if record is None or record.site != site or site[:1] != (poll.me.name,) or len(there) < 2:
         return None
-    if not any(each.whole for each in there.values()):
+    if not any(each.whole or each.damaged for each in there.values()):
         return None
     if not all(each.lost and each.condition.site == site and not each.condition.stalled for each in there.values()):
         return None
@@ -197,8 +206,8 @@ def on_site(poll: Poll) -> Claim | None:
     own = Record(record.epoch + EPOCH_LEAP, record.version, poll.me, disk, dated=poll.dated, site=site)
     others = tuple(name for name in poll.holders if name not in site)
     reason = f"no other server has taken the cell, so it goes on with {site[1]}"
-    own = replace(own, found=record.found, open_lines=poll.open_lines)
-    claim = _claim(replace_fields(poll, gone=None), own, reason, (), others)
+    poll = replace_fields(poll, gone=None)
+    claim = _claim(poll, _following(poll, record, own), reason, (), others)
     return replace_fields(claim, on_site=True)
 
 
@@ -230,7 +239,8 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
     else:
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
         absent = tuple(member.name for member in listed if member not in poll.answers)
-    return _claim(poll, replace(record, standbys=listed), reason, absent)
+    candidates = tuple(dict.fromkeys([*record.candidates, *poll.candidates]))
+    return _claim(poll, replace(record, standbys=listed, candidates=candidates), reason, absent)
 
 
 def _witnesses(poll: Poll, record: Record) -> list[str]:
@@ -309,9 +319,16 @@ def _recover(poll: Poll, record: Record) -> Claim | str:
     ]
     disks = tuple(Member(name, NO_PROCESS) for name in others)
     recovery = Record(record.epoch, record.version, poll.me, disks, quorum=len(disks) + 1, dated=poll.dated)
-    recovery = replace(recovery, found=record.found, open_lines=poll.open_lines, site=poll.site)
+    recovery = _following(poll, record, replace(recovery, site=poll.site))
     reason = "an operator asked for a recovery" if poll.gone is not None else "no listed process can vouch for the cell"
     return _claim(poll, recovery, reason, tuple(poll.silent(others)), tuple(poll.awaited))
+
+
+def _following(poll: Poll, last: Record, new: Record) -> Record:
+    """What a term that begins with a census takes over from the last record."""
+    asked = tuple(name for name in poll.holders if name not in (poll.gone or ()))
+    former = tuple((name, stamp) for name, stamp in last.former if name in asked and name not in poll.candidates)
+    return replace(new, found=last.found, open_lines=poll.open_lines, candidates=asked, former=former)
 
 
 def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()) -> Claim:

@@ -55,6 +55,9 @@ class Context:
         """It holds only for a moment, so that it cannot apply to a later fault. The command repeats it."""
         self._gone = frozenset(names), self.clock.time() + AUDIT_S
 
+    def in_fleet(self, name: str) -> bool:
+        return name in self.servers()
+
     def longest_round_trip_s(self, names: Iterable[str]) -> float:
         """What a timer that waits for these servers adds."""
         return min(max(map(self.round_trip_s, names), default=0.0), ABSENT_S)

@@ -42,8 +42,9 @@ class Election:
         self._met_at: dict[Member, float] = {}  # when each process first answered
         self._watched: dict[int, tuple[int, float]] = {}  # by line: the first clock that its primary told, and when
         self._log_at: dict[str, float] = {}  # by reason
+        self._named_in: Record | None = None  # the last stored record that knew of this server's copy
         self._enquiry = Enquiry(context)
-        self._asked_disk_at = self._summoned_at = self._summon_at = -inf
+        self._asked_disk_at = self._summoned_at = self._summon_at = self._offer_at = -inf
         self._site_lost_at = inf  # since when neither this server nor its site disk has heard a primary
         self._current = False  # `stored` is from the latest read
         self._busy = False
@@ -136,6 +137,7 @@ class Election:
         self.stored, self._busy, self._current = record, False, True
         self.newest = newest_of(self.newest, record)
         newest = newest_of(self.newest, context.copy.record)
+        self._offer(record, now)
         names = electors(record, newest)
         if newest is None or not newest.heirs:  # it may list only a site disk, which never claims
             names += context.candidates[: context.standbys + 1]
@@ -153,6 +155,18 @@ class Election:
         quick = now - self._began_at < GIVE_UP_S and not _gathering(self._poll(now))
         self._poll_at = now + (HEARTBEAT_S / 2 if quick else LATE_S)
         self._ask(now)
+
+    def _offer(self, stored: Record | None, now: float) -> None:
+        """A record that drops this server with no recovery or restore does so because its copy has expired."""
+        context, before = self._context, self._named_in
+        if stored and context.me.name in (*stored.holders, *stored.all_candidates):
+            self._named_in = stored
+            return
+        expired = stored and before and stored.dated == before.dated and stored.newer_than(before)
+        if context.copy.table and not expired and now >= self._offer_at:
+            self._offer_at = now + ABSENT_S
+            for name in context.candidates * (context.me.name not in context.candidates):
+                context.send(name, PreVote(context.cell, 0, offers=True))
 
     def _ask(self, now: float) -> None:
         context, poll, waited_s = self._context, self._poll(now), now - self._began_at
@@ -198,12 +212,18 @@ class Election:
             emptied=context.copy.early or (context.copy.discarded and not context.copy.whole),
             date_s=context.clock.date(),
             cell_site=context.site,
+            in_fleet=context.in_fleet,
             tardy=tuple(name for name, took_s in self._took_s.items() if took_s > tardy_s),
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
         poll = replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
         if poll.blank and len(poll.awaited) < 2:
-            poll = replace(poll, elsewhere=self._enquiry.holders, enquiring=self._enquiry.unheard(now))
+            poll = replace(poll, elsewhere=self._enquiry.holders)
+            unheard = self._enquiry.unheard(now, but=poll.holders)
+            if poll.forgotten:
+                poll = replace(poll, outsiders=unheard)
+            elif self._enquiry.just_begun(now):
+                poll = replace(poll, enquiring=unheard)
         asked_at = (self._unanswered_at.get(name, now) for name in poll.awaited)
         since = max([self._began_at, *self._met_at.values(), *asked_at])
         return replace(poll, ignored_s=now - since - context.longest_round_trip_s(poll.awaited))

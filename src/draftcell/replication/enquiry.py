@@ -4,10 +4,11 @@ A lost record and blank candidates look just like a new cell. Only the rest of t
 it must answer. The exception is a cell that some server saw being added, with the candidates that it still has. Silent
 servers are then given a moment only, so that a dead one does not keep a new station from starting.
 
-A recovery whose candidates are all blank asks too, since they may have forgotten the former ones. It also waits only a
-moment. See journal/bugs/former-candidate-that-nobody-remembers.md.
+A recovery asks too if no candidate has a whole copy. Until it finds a disk that has a trace of the cell, it waits as a
+founding does. After that the records say who must answer (`holders`), and the rest are given a moment.
 """
 
+from collections.abc import Container
 from math import inf
 
 from draftcell.protocol.peer import PreVote, Record, Witness
@@ -32,24 +33,27 @@ class Enquiry:
         self._context = context
         self._knowing: set[str] = set()
         self._blank: set[str] = set()
+        self._remembered: set[str] = set()  # as former candidates
         self._added = False  # by anyone's word
         self._began_at = inf
         self._asked_at = -inf
 
     @property
     def holders(self) -> tuple[str, ...]:
-        return tuple(sorted(self._knowing.intersection(self._context.servers())))
+        return tuple(sorted((self._knowing | self._remembered - self._blank).intersection(self._context.servers())))
 
     def awaited(self, now: float) -> tuple[str, ...]:
-        if self._added and not self._knowing and now > self._began_at + GIVE_UP_S:
+        if self._added and not self.holders and now > self._began_at + GIVE_UP_S:
             return ()
         context = self._context
         return tuple(name for name in context.servers() if name not in self._blank and name not in context.candidates)
 
-    def unheard(self, now: float) -> tuple[str, ...]:
+    def unheard(self, now: float, but: Container[str]) -> tuple[str, ...]:
         """By a recovery."""
-        names = self.awaited(now) if now < self._began_at + GIVE_UP_S else ()
-        return tuple(name for name in names if name != self._context.me.name and name not in self._knowing)
+        return tuple(name for name in self.awaited(now) if name != self._context.me.name and name not in but)
+
+    def just_begun(self, now: float) -> bool:
+        return now < self._began_at + GIVE_UP_S
 
     def ask(self, names: tuple[str, ...], now: float) -> None:
         if names and now >= self._asked_at + LATE_S:
@@ -66,4 +70,5 @@ class Enquiry:
         if witness.known is not None or name in candidates or name in self._blank or self._began_at == inf:
             return False
         self._blank.add(name)
+        self._remembered.update(witness.former)
         return True

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Collection
+from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -18,6 +19,7 @@ from draftcell.replication.claims import Claim, lacking
 from draftcell.replication.context import Context
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.follower import Stage
+from draftcell.replication.holders import Former
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
@@ -66,7 +68,8 @@ class Primary:
         self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
-        self.census = Census(context, claim)
+        self.census = Census(context, claim, lambda: self.membership.binding)
+        self.former = Former(context, record)
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self.ageing = Ageing(context, self)
@@ -216,7 +219,8 @@ class Primary:
         conditions = self._context.condition(), *(each.condition for each in self.in_sync.followers.values())
         self._retention = max(self._retention, *(each.retention for each in conditions if each))
         self._count(now)
-        self.in_sync.muster(now, self.membership.binding, [*self.census.to_merge, *self._inheritance.awaited])
+        to_merge = [*self.census.to_merge, *self._inheritance.awaited, *self.former.to_merge(now)]
+        self.in_sync.muster(now, self.membership.binding, to_merge)
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
         self.round_trip_s = self._context.longest_round_trip_s(awaited)
         self._streams.tick(now, self.membership.record, self._deaf(now))
@@ -361,7 +365,7 @@ class Primary:
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings)
         self.census.merged(member)
-        self.write([])
+        self.write([], partial(self.former.merged, member.name))
 
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""
@@ -423,6 +427,7 @@ class Primary:
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
         still_open = lines.still_open(self.table.lines)
         wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found, open_lines=still_open)
+        wanted = wanted and self.former.named_in(wanted, membership.record)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
         membership.steer(now, wanted if may_swap else None, again=doubted)

@@ -117,6 +117,8 @@ class Replica:
         elif isinstance(message, peer.FromPrimary):
             self._from_primary(sender, message)
         elif isinstance(message, peer.PreVote):
+            if message.offers and isinstance(role, Primary):
+                role.former.offered(sender.name, self.context.clock.time())
             dismisses = isinstance(role, Primary) and not role.may_count_on(sender.name)
             self.context.send(sender.name, replace(self._testify(message.poll), dismisses=dismisses))
             if self.election is not None and message.poll > 0:  # so it is no roll call or probe
@@ -178,7 +180,8 @@ class Replica:
         copy = context.copy
         holdings = (copy.table.clock, copy.table.lines, context.former(), context.added_with(), copy.table.waits)
         known = newest_of(self.record, context.rival)
-        return Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings)
+        damaged = bool(copy.in_step_epoch) and not copy.whole
+        return Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings, damaged=damaged)
 
     def _won(self, claim: Claim) -> None:
         known = self.context.copy.record

@@ -1,0 +1,136 @@
+"""A server that may hold the last copy is heard or doubted, whatever the candidates and the store have forgotten."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from sim.test_doubt import reaches_the_mark
+from sim.test_former_candidates import at_home, awaited, with_a_reply
+from simulated import LONG, Probe, doubts, flowing, running, stored
+
+from draftcell.protocol.peer import Member, Record
+from draftcell.replication.holders import holders
+
+A, B = Member("a", 1), Member("b", 1)
+
+
+@pytest.mark.parametrize(
+    ("record", "remembered", "expected"),
+    [
+        (Record(1, 1, A, (B,)), "", "cab"),
+        (Record(1, 1, A, (), candidates=("d",), former=(("e", 1),)), "f", "cadef"),
+        (Record(1, 1, A, (), candidates=("x",), former=(("y", 1),)), "z", "ca"),
+        (Record(1, 1, A, (Member("x", 1),), unmerged=("y",)), "", "caxy"),
+    ],
+)
+def test_only_a_record_that_counts_on_a_removed_server_makes_it_a_holder(record, remembered, expected):
+    assert holders("c", [record], remembered, "abcdef".__contains__) == list(expected)
+
+
+def test_a_record_of_the_last_release_opens():
+    value = b'{"epoch":1,"version":2,"primary":["a",1],"standbys":[["b",1]],"site":[],"retention":[0,0],"puts":2}'
+    assert msgspec.json.decode(value, type=Record) == Record(1, 2, A, (B,))
+
+
+def move_home(sim, old, new):
+    sim.reload(at_home(sim.fleet, new))
+    sim.run_until(lambda: old not in sim.record(0).holders and sim.primary().name == new, 30, "the cell to move")
+    sim.run_for(1)
+
+
+def with_a_reply_at_a_passing_home():
+    """The home goes from s1 to s0 and back. Returns what puts the store and the other folders back to before that."""
+    sim = running(1, servers=12, retention_s=30, for_s=1)
+    move_home(sim, "s0", "s1")
+    sim.run_until(lambda: not sim.machines["s0"].node.copies[0].table, 60, "the first home's copy to expire")
+    sim.run_for(3)
+    snapshot, folders = dict(sim.store.values), {name: each.folder.copy() for name, each in sim.machines.items()}
+    sim.reload(at_home(sim.fleet, "s0"))
+    sim.run_until(lambda: sim.serving() and sim.primary().name == "s0", 90, "the cell to move")
+    probe = Probe(sim)
+    probe.ask(LONG)
+    sim.run_for(1)
+    probe.link.close()
+    move_home(sim, "s0", "s1")
+    sim.watch.give_up()  # the other rider's last tokens are gone
+
+    def restore(store=True, wipe=False, dead=()):
+        others = [each for name, each in sim.machines.items() if name != "s0"]
+        starts = {each.name: sim.faults.restore(each, {} if wipe else folders[each.name]) for each in others}
+        if store:
+            sim.store.restore(snapshot)
+        for name in sorted(starts.keys() - dead):
+            starts[name]()
+
+    return sim, probe, restore
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill", "isolate"])
+def test_wiped_candidates_doubt_a_silent_former_home(fault):
+    sim, probe = with_a_reply(servers=9)
+    move_home(sim, "s0", "s1")
+    sim.watch.give_up()  # the other rider's last tokens are gone
+    repair = sim.faults.inject(fault, sim.machines["s0"])
+    for start in [sim.faults.inject("wipe", sim.machines[f"s{number}"]) for number in range(1, 9)]:
+        start()
+    doubts(sim, "s0")
+    repair()
+    reaches_the_mark(sim, probe)
+
+
+def test_so_do_candidates_whose_whole_copies_are_from_before_it_was_one():
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    wake = sim.faults.inject("pause", sim.machines["s0"])
+    restore(store=False)
+    doubts(sim, "s0")
+    wake()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("dead", [(), ("s10",)])
+def test_wiped_candidates_do_not_trust_a_restored_record_to_name_it(dead):
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    wake = sim.faults.inject("pause", sim.machines["s0"])
+    restore(wipe=True, dead=dead)
+    if dead:
+        assert not flowing(sim, 8) and awaited(sim) == {"s0", *dead}
+    else:
+        doubts(sim, "s0")
+    wake()
+    reaches_the_mark(sim, probe)
+
+
+def test_a_server_that_every_list_has_forgotten_offers_its_copy():
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    start = sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    start()
+    sim.run_until(lambda: sim.serving() and stored(sim, LONG), 8, "the reply to be merged")
+    reaches_the_mark(sim, probe)
+
+
+def test_a_former_candidate_leaves_the_record_with_its_text_however_often_the_servers_restart():
+    sim = running(1, servers=9, retention_s=15)
+    move_home(sim, "s0", "s1")
+    assert [name for name, _ in sim.record(0).former] == ["s0"]
+    for _ in range(4):
+        sim.faults.inject("power_cut")()
+        sim.run_for(7)
+    assert "s0" not in sim.record(0).all_candidates
+
+
+def test_a_census_does_not_wait_for_servers_that_were_retired_in_its_epoch():
+    sim = running(2, servers=5)
+    for name in ("s1", "s2"):
+        sim.machines[name].node.drain()
+        sim.run_until(sim.machines[name].node.drained, 10, "the drain")
+        sim.faults.inject("kill", sim.machines[name])
+        sim.reload(replace(sim.fleet, servers=tuple(each for each in sim.fleet.servers if each.name != name)))
+        sim.run_for(3)
+    repairs = [sim.store.stop(), *(sim.faults.inject("kill", sim.machines[name]) for name in ("s3", "s4"))]
+    sim.run_for(1)
+    for repair in repairs:
+        repair()
+    sim.run_for(4)
+    assert flowing(sim, 1)
