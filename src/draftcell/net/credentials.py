@@ -45,6 +45,10 @@ class Credentials:
     def become(self, newer: "Credentials") -> None:
         self._secrets, self._revoked = newer._secrets, newer._revoked
 
+    def revoke(self, names: Iterable[str]) -> None:
+        """In place of those that were."""
+        self._revoked = frozenset(names)
+
     def accepts_tokens_of(self, other: "Credentials") -> bool:
         return not self._secrets or next(iter(other._secrets), None) in self._secrets
 

@@ -45,6 +45,7 @@ class Provider:
         self._problem = ""
         self._asked_at = -inf  # for the keys in use
         self._writing = asyncio.Lock()
+        self._untried = False  # the provider in use was named by settings that could not be taken
 
     def start(self, settings: RiderSettings | None) -> None:
         """A start never waits for the provider, which the same power cut may have taken down."""
@@ -61,7 +62,7 @@ class Provider:
     async def prepare(self, settings: RiderSettings | None) -> Callable[[], None]:
         """Returns what puts these settings in use. An outage stops only a reload that names a new provider."""
         keys, before = {}, self._keys.settings
-        if settings and settings.is_url and settings == before:
+        if settings and settings.is_url and settings == before and not self._untried:
             await self._refresh()  # so that a withdrawn key is gone when the reload returns
             return self._keys.wanted.set
         if settings and not (keys := read_keys(await _fetch(settings), settings)):
@@ -70,8 +71,20 @@ class Provider:
         def use() -> None:
             self._keys.use(settings, keys, -inf)
             self._keys.wanted.set()
+            self._untried = False
 
         return use
+
+    async def insist_on(self, settings: RiderSettings | None) -> None:
+        """The old provider loses its trust even if the new one's keys cannot be had."""
+        if settings != self._keys.settings or self._untried:
+            try:
+                (await self.prepare(settings))()
+            except UserError:
+                if settings != self._keys.settings:
+                    self._keys.use(settings, {}, -inf)
+                self._untried = True
+                raise
 
     async def follow(self) -> None:
         while True:

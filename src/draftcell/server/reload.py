@@ -5,6 +5,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from draftcell.cell.node import Node
+from draftcell.editions.denials import Denials
 from draftcell.errors import UserError
 from draftcell.net.security import Security
 from draftcell.protocol.phone import File
@@ -53,6 +54,12 @@ class Reloader:
         edition = fleet.edition and f" edition {fleet.edition}"
         logger.info("%s: reloaded%s%s", node.me.name, edition, later and f"; {later}")
         return later
+
+    async def deny(self, denials: Denials) -> None:
+        """Put these over the settings in force. The origins are left to whoever owns the phones' port."""
+        self._security.credentials.revoke(denials.revoked)
+        self._node.reload(denials.over(self._node.resources.fleet))
+        await self._provider.insist_on(denials.riders)
 
     def open_directory(self) -> None:
         resources = self._node.resources

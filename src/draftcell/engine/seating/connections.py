@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from draftcell.engine.seating.account import MESSAGE_S, Account, Accounts
+from draftcell.engine.seating.barrier import Barrier
 from draftcell.engine.seating.lobby import Lobby
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError, UncheckedError
@@ -57,6 +58,7 @@ class PhoneListener:
         self.named = NamedPrefixes({}, verifier.text)
         self.strangers = Strangers[PhoneConnection]()
         self.lobby = Lobby(clock)
+        self.barrier = Barrier()
         self.denials = Denials()
         self.accounts = Accounts()
         self.directory: Callable[[str, str], Found | str] = lambda station, rider: "this server is starting"
@@ -140,7 +142,13 @@ class PhoneListener:
         else:
             connection.host, connection.serial = host, next(self._serials)
             connection.account.linked(connection.offer(self.named), now)
+            if self.barrier.down:
+                self.hold(connection)
             host.arrived(connection)
+
+    def hold(self, connection: "PhoneConnection", *steps: Callable[[], object]) -> None:
+        """Its token is judged again once the barrier lifts."""
+        self.barrier.hold(connection, partial(self.confirm, connection, starting=False), *steps)
 
     def confirm(self, connection: "PhoneConnection", starting: bool = True) -> bool:
         """Close the link if its token is no longer good. A reply may outlast its token, but no new one may start."""
@@ -278,10 +286,10 @@ class PhoneConnection:
         if self.host is not None:
             if type(message) is Draft or type(message) is Alive:
                 self.host.heard(self, message, len(data), now)
-            elif not isinstance(message, Ask) or self._listener.confirm(self):
-                if isinstance(message, Ask):
-                    self.offer(self._listener.named)
-                self.host.heard(self, message, len(data), self._listener.clock.time())
+            elif self._listener.barrier.down:
+                self._listener.hold(self, partial(self._request, message, len(data)))
+            else:
+                self._request(message, len(data))
         elif isinstance(message, Hello):
             self._listener.greet(self, message)
         elif isinstance(message, Find):
@@ -289,12 +297,19 @@ class PhoneConnection:
         else:
             self.close("the first message must be hello")
 
+    def _request(self, message: FromPhone, size: int) -> None:
+        if self.host is not None and (not isinstance(message, Ask) or self._listener.confirm(self)):
+            if isinstance(message, Ask):
+                self.offer(self._listener.named)
+            self.host.heard(self, message, size, self._listener.clock.time())
+
     def closed(self, reason: str) -> None:
         if self._link is not None and self.phone:
             self._listener.accounts.unlink(self.phone, self._listener.clock.time())
         host, self.host, self._link = self.host, None, None
         self._listener.strangers.discard(self)
         self._listener.lobby.waiting.pop(self, None)
+        self._listener.barrier.held.pop(self, None)
         throttle, self.throttle = self.throttle, None  # it refers back, and old cycles are seldom collected
         if throttle is not None:
             throttle.close()

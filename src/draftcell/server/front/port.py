@@ -249,6 +249,11 @@ class PhonePort(FrontEnd):
     async def reload(self, fleet: Fleet) -> None:
         await self.publish(fleet, {})
 
+    async def allow_origins(self, fleet: Fleet) -> None:
+        async with self._configuring:
+            if self._transport is not None:
+                await self._configure(fleet, replace(self._options(fleet), only_origins=True))
+
     async def close(self) -> None:
         if self.detach():
             with suppress(subprocess.TimeoutExpired):

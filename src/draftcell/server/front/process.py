@@ -120,6 +120,10 @@ class PhoneLinks(ServerEnd):
 
     async def _configure(self, options: Options) -> None:
         problem, files = "", {}
+        if options.only_origins:
+            self._options = msgspec.structs.replace(self._options, origins=options.origins)
+            self.tell(OPTIONS, 0, wire.encode(wire.Answer()))
+            return
         try:
             tls = server_context(options.tls)
             self._texts |= {name: await asyncio.to_thread(hold, name, data) for name, data in options.texts.items()}

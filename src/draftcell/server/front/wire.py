@@ -34,6 +34,7 @@ class Options(Struct, frozen=True):
     publish: dict[str, str] = {}  # paths, by name
     texts: dict[str, bytes] = {}  # the model's files, which are sent once and kept
     workers: Workers = ONE
+    only_origins: bool = False  # so no file is read, and nothing can fail
 
 
 class Answer(Struct, frozen=True):
