@@ -49,13 +49,16 @@ class Timer:
 
 class Clock:
     def __init__(self, late_s=0.0):
-        self.now = 0.0
+        self.now = self.slept_s = 0.0
         self._late_s = late_s
         self._timers = []
         self._serial = count()
 
     def time(self):
         return self.now
+
+    def date(self):
+        return self.now + self.slept_s
 
     def call_at(self, when, callback):
         timer = Timer(callback)
@@ -184,18 +187,38 @@ class World(Listener):
     def wait(self, ms):
         self.clock.run(ms / 1000)
 
+    def freeze(self, ms):
+        self.clock.now += ms / 1000
+
+    def sleep(self, ms):
+        self.clock.slept_s += ms / 1000
+
+    def look(self, at):
+        """As `Client` does it."""
+        found = self.phone.notice(text=True) if at == "notice" else self.phone.prefixes()
+        self.told = found and (found.text if at == "notice" else found.texts)
+        if found is None:
+            self.clock.call_at(self.clock.now + 0.01, lambda: self.look(at))
+        elif self.phone.session is None:
+            self.phone.links.need(False)
+
+    def check_told(self, told):
+        self.wait(20)
+        assert self.told == told, self.told
+
     def draft(self, tokens):
         for token in tokens:
             assert self.drafter.position < self.drafter.limit, "the drafter was told to stop sooner"
             self.drafter.position += 1
             self.drafter.emit(token)
 
-    def check_dials(self, url, within_ms):
+    def check_dials(self, url, within_ms, prefixes=0):
         for _ in range(within_ms // 10):
             if not self.dialled:
                 self.wait(10)
         assert self.dialled == [url], self.dialled
-        assert [message for message in self.sent if message["url"] == url][-1]["type"] == "Hello"
+        hello = [message for message in self.sent if message["url"] == url][-1]
+        assert (hello["type"], hello["prefixes"]) == ("Hello", prefixes)
         self.dialled.clear()
 
     def check_closed(self, url):

@@ -28,6 +28,7 @@ SCRIPTS = {
         "trees",
         "pacing",
         "packed",
+        "shared",
         "vouching",
     )
     for name, steps in load(file).items()

@@ -1,10 +1,11 @@
 """Named prefixes and conversations: what is uploaded, what servers send each other, and what one rider can learn."""
 
 import zlib
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
-from simulated import Probe, events, running, target
+from simulated import Probe, by_two_ways, events, running, target
 
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
@@ -190,3 +191,22 @@ def test_loans_carry_no_prefix_twice():
     loans = sum(machine.node.lender.sequences for machine in sim.machines.values()) - lent
     assert loans > 100 and (sim.backhaul.bytes["s0"] - sent) / loans < 1000
     sim.conclude()
+
+
+@pytest.mark.parametrize("relayed", [False, True])
+def test_standbys_that_are_behind_give_a_phone_no_old_prefix(monkeypatch, relayed):
+    by_two_ways(monkeypatch, lambda phone: phone != "app")
+    sim = running(5)
+    sim.reload(replace(sim.fleet, prefixes={"help": "new"}))
+    app = App(sim)
+    app.begin(wire.Request("Hello", 1, 2000))
+    sim.run_for(5)
+    if relayed:
+        sim.faults.inject("cut_from_phones")
+    for standby in sim.members()[1:]:
+        node = standby.node
+        sim.call(standby, partial(node.resources.listener.rename, {"help": "old"}, node.cells[0].links()))
+    sim.run_for(5)
+    assert app.phone.links.primary.relayed == relayed
+    assert app.phone.quoter.prefixes.texts == {"help": "new"}
+    assert app.phone.prefixes().texts == {"help": "new"}

@@ -3,6 +3,7 @@
 // A phone that hears nobody suspects its radio. It dials the primary again *beside* the old link, sets silent links
 // *aside* without closing them, and uses whichever is heard first.
 import { isEncrypted, noWeaker } from "./addresses.js";
+import { Contact } from "./contact.js";
 import { checkToken } from "./limits.js";
 import { Lookout } from "./lookout.js";
 import { Pacer } from "./pacer.js";
@@ -41,6 +42,9 @@ const LONGEST_TICK_MS = 1000;
 const ANNOUNCED_BYTES = 2000;
 const ALIVE = { type: "Alive", stamp: null, held_ms: 0 };
 const PACED = ["Ask", "Compose", "Draft"];
+const BESIDE_A_SESSION = ["Alive", "Enquire", "Look"];
+
+export const NO_PREFIXES = { version: 0, texts: {} };
 
 // A whole cell's TLS handshakes at once would make a standby late.
 const spreadMs = (url) => (isEncrypted(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);
@@ -99,8 +103,8 @@ export class Links {
   #reasons = new Map();
 
   /**
-   * `options` has `servers`, `hello`, `WebSocket`, and `begun`, `onToken`, `onSwitch`, `onMessage`, `onDenied` and
-   * `afterEvent`.
+   * `options` has `servers`, `hello`, `WebSocket`, and `prefixes`, `begun`, `onToken`, `onSwitch`, `onMessage`,
+   * `onDenied` and `afterEvent`.
    */
   constructor(options) {
     this.#options = options;
@@ -112,6 +116,18 @@ export class Links {
     return this.#anyOpen && !reason?.startsWith("denied: ") ? "servers answer, but none is serving" : reason;
   }
 
+  /** The primary's, if this phone has them. Any other server may have missed an edit, and so may a relay. */
+  get prefixes() {
+    const version = this.primary?.status.prefixes;
+    if (version === undefined) return this.primary?.prefixes;
+    const known = [this.#options.prefixes(), NO_PREFIXES, ...this.#all().map((link) => link.prefixes)];
+    return known.find((prefixes) => prefixes.version === version);
+  }
+
+  get everServed() {
+    return this.#servedIn > 0;
+  }
+
   get #anyOpen() {
     return [...this.#links.values()].some((link) => link.status);
   }
@@ -120,7 +136,7 @@ export class Links {
   send(message, bytes = encode(message)) {
     const { type, follows } = message;
     // Whatever is still waiting for the share is out of date, unless this message continues it.
-    if (type !== "Alive" && !follows) this.pacer.clear();
+    if (!BESIDE_A_SESSION.includes(type) && !follows) this.pacer.clear();
     if (message.request && bytes.length > ANNOUNCED_BYTES) this.pacer.send(encode(ALIVE));
     if (PACED.includes(type)) this.pacer.queue(bytes);
     else this.pacer.send(bytes);
@@ -326,6 +342,8 @@ export class Links {
     // A cell that has lost its past may repeat an epoch in which it never served this phone.
     const dialledIn = this.#anyOpen ? this.#epoch : Math.min(this.#epoch, this.#servedIn);
     const link = { url, socket, status: null, dialledAt: now, heardAt: now, dialledIn, relayAskedAt: 0 };
+    // Its server has the prefixes that the hello names, unless it sends others.
+    Object.assign(link, { contact: new Contact(), prefixes: this.#options.prefixes() });
     if (beside) this.#beside = link;
     else this.#links.set(url, link);
     this.#shunned.delete(url);
@@ -366,7 +384,7 @@ export class Links {
   /** A credential that is a function is asked for the current token while the link opens. */
   async #greet(link, hello) {
     const { socket, url } = link;
-    const send = (credential) => socket.send(encode({ ...hello, credential }));
+    const send = (credential) => socket.send(encode({ ...hello, credential, prefixes: link.prefixes.version }));
     if (typeof hello.credential !== "function") {
       socket.onopen = () => send(hello.credential);
       return;
@@ -452,12 +470,15 @@ export class Links {
     }
     if (!link.status && !this.#epoch) this.guessMs = Math.max(GUESS_MS, 1.5 * (this.#now() - link.heardAt));
     const now = (link.heardAt = this.#now());
+    link.contact.heard();
     // The radio is back, and the primary should soon be heard.
     if (link.status && now - this.#heardAt > LIVE_MS) this.#relayAt = Math.max(this.#relayAt, now + LIVE_MS);
     this.#heardAt = now;
     if (link === this.primary && message.ticket && message.type !== "Ack") this.#askingBytes = 0;
     this.#heardAgain(link);
+    if (message.type === "Prefixes") link.prefixes = message;
     if (message.type === "Status") this.#follow(link, message);
+    else if (message.type === "Kept") link.contact.answered(message.serial);
     else this.#options.onMessage(message, link === this.primary);
     // An older request, which came by another way, has taken the seat there.
     const astray = this.primary && link !== this.primary && link.status?.epoch === this.primary.status.epoch;

@@ -25,7 +25,7 @@ export class Noticeboard {
     return this.#held.text ? { [MARK + this.#held.version]: this.#held.text } : {};
   }
 
-  /** Null until a primary has named the version, and this phone has it. Call again soon. */
+  /** Null until this phone has the version that the primary names. Call again soon. */
   current(links, withText) {
     const link = links.primary;
     if (!link) return null;
@@ -33,8 +33,9 @@ export class Noticeboard {
     if (!version) return NONE;
     if (version === this.#held.version && (this.#held.text !== null || !withText)) return this.#held;
     const [asked, now] = [this.#asked, performance.now()];
-    if (asked?.link !== link || asked.what !== `${epoch} ${version}` || now > asked.at + LOOK_AGAIN_MS) {
-      this.#asked = { link, what: `${epoch} ${version}`, at: now };
+    const what = `${epoch} ${version}`;
+    if (asked?.link !== link || asked.what !== what || withText > asked.withText || now > asked.at + LOOK_AGAIN_MS) {
+      this.#asked = { link, what, withText, at: now };
       links.send({ type: "Look", text: withText });
     }
     return null;

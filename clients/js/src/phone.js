@@ -18,6 +18,7 @@ export class Phone {
   #links;
   #session = null;
   #tickets = 0;
+  #enquiries = 0;
   /** The last request that got tokens. An app's retry may still call it new. */
   #shown = null;
   #timer = null;
@@ -37,7 +38,7 @@ export class Phone {
     checkIdentity(credential, tokenizer);
     checkStation(servers, cell);
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
-    this.#hello = { type: "Hello", version: 1, credential, tokenizer, prefixes: 0, relays: true };
+    this.#hello = { type: "Hello", version: 1, credential, tokenizer, relays: true };
     this.#WebSocket = WebSocket;
     this.#drafting = new Drafting(drafter);
     this.#drafts = drafter !== null;
@@ -76,7 +77,7 @@ export class Phone {
 
   /** The operator's system prompts, by name. A request that contains one uploads only its name. */
   prefixes() {
-    return this.#await(() => ({ ...this.#quoter.prefixes.texts }));
+    return this.#await(() => this.#takePrefixes() && { ...this.#quoter.prefixes.texts });
   }
 
   /** The station's notice and tools. Only a phone that drafts is sent the text, unless the app wants to show it. */
@@ -121,9 +122,13 @@ export class Phone {
       servers: [...servers],
       hello: this.#hello,
       WebSocket: this.#WebSocket,
+      prefixes: () => this.#quoter.prefixes,
       begun: () => Boolean(this.#running?.admitted),
       onToken: (token) => this.#links.greetWith(token),
-      onSwitch: () => this.#running?.ask(),
+      onSwitch: () => {
+        this.#takePrefixes();
+        this.#running?.ask();
+      },
       onMessage: (message, fromPrimary) => this.#receive(message, fromPrimary),
       onDenied: (reason) => this.#fail(new PhoneError("denied", reason)),
       // Browsers slow a hidden tab's timers but not its sockets, so the servers' messages keep the seat alive too.
@@ -138,8 +143,21 @@ export class Phone {
   #receive(message, fromPrimary) {
     if (message.type === "Posted") return this.#quoter.noticeboard.posted(message);
     if (message.type !== "Prefixes") return this.#running?.receive(message, fromPrimary);
-    this.#quoter.prefixes = message;
-    this.#hello.prefixes = message.version;
+    if (!this.#takePrefixes() && !this.#links.everServed) this.#quoter.prefixes = message;
+  }
+
+  /** False if the phone does not have the primary's. */
+  #takePrefixes() {
+    const { prefixes } = this.#links;
+    if (prefixes) this.#quoter.prefixes = prefixes;
+    return Boolean(prefixes);
+  }
+
+  #isInTouch() {
+    return this.#links.primary?.contact.isCurrent(() => {
+      this.#links.send({ type: "Enquire", serial: ++this.#enquiries });
+      return this.#enquiries;
+    });
   }
 
   #fail(error) {
@@ -150,7 +168,7 @@ export class Phone {
   #tick() {
     this.#links.dropDead();
     const session = this.#running;
-    for (const call of this.primary ? this.#waiting.splice(0) : []) {
+    for (const call of this.#waiting.length > 0 && this.#isInTouch() ? this.#waiting.splice(0) : []) {
       const answer = call.found();
       if (answer) call.resolve(answer);
       else this.#waiting.push(call);

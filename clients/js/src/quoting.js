@@ -1,4 +1,5 @@
 // Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies.
+import { NO_PREFIXES } from "./links.js";
 import { Noticeboard } from "./noticeboard.js";
 
 const SESSIONS_KEPT = 8;
@@ -44,7 +45,7 @@ function named(text, names) {
 
 /** Owns the phone's belief about what the cell has. A wrong belief costs a round trip, and changes no text. */
 export class Quoter {
-  prefixes = { version: 0, texts: {} };
+  prefixes = NO_PREFIXES;
   noticeboard = new Noticeboard();
 
   #decode;

@@ -87,6 +87,7 @@ const MESSAGES = [
   [5, "Leave", {}],
   [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH],
   [9, "Find", { version: count, station: str, credential: str }],
+  [10, "Enquire", { serial: count }],
   [11, "Look", { text: bool }],
   [
     16,
@@ -96,6 +97,7 @@ const MESSAGES = [
     { relayed: bool },
     { doubt: count },
     { notice: str },
+    { prefixes: wide },
   ],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
@@ -109,6 +111,7 @@ const MESSAGES = [
     { station: str, cell: count, servers: listOf(str), model: str, tokenizer: wide, context_tokens: count, files },
     { better: listOf(str) },
   ],
+  [26, "Kept", { serial: count, retention_s: count, erasures: listOf(bin) }],
   [27, "Posted", { version: str, text: strOrNil, tools: str }],
 ].map(([tag, type, ...kinds]) => ({ tag, type, ...record(...kinds) }));
 

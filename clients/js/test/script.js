@@ -6,6 +6,7 @@ import { decode, encode } from "../src/wire.js";
 const BINARY = { Resume: "session", Admit: "session", Draft: "padding" };
 const TIMES = ["held_ms", "waited_ms"];
 const HEARTBEAT_MS = 1000;
+const realDate = Date.now;
 
 export const settle = () => new Promise(setImmediate);
 
@@ -46,6 +47,7 @@ export class Script {
 
   #timers;
   #cell = 0;
+  #sleptMs = 0;
 
   constructor(test, drafter = new HeldDrafter(), credential = "ada") {
     this.#timers = test.mock.timers;
@@ -53,6 +55,8 @@ export class Script {
     // Not test.mock.method, which records a stack trace for every call.
     performance.now = () => this.now;
     test.after(() => delete performance.now);
+    Date.now = () => this.now + this.#sleptMs;
+    test.after(() => (Date.now = realDate));
     this.drafter = drafter;
     const servers = ["ws://a", "ws://b", "ws://c"];
     this.phone = new Phone({ servers, credential, drafter, WebSocket: this.#socketClass() });
@@ -162,13 +166,21 @@ export class Script {
       }
     },
     wait: ({ ms }) => this.#pass(ms),
+    freeze: ({ ms }) => (this.now += ms),
+    sleep: ({ ms }) => (this.#sleptMs += ms),
+    look: ({ at }) => {
+      this.told = null;
+      const found =
+        at === "notice" ? this.phone.notice({ text: true }).then(({ text }) => text) : this.phone.prefixes();
+      found.then((told) => (this.told = told));
+    },
   };
 
   #checks = {
     closed: ({ url }) => assert.ok(this.sockets.get(url).closed),
-    dials: async ({ url, within_ms }) => {
+    dials: async ({ url, within_ms, prefixes = 0 }) => {
       await this.#pass(within_ms, () => this.dialled.length > 0);
-      const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0, prefixes: 0 };
+      const hello = { type: "Hello", version: 1, cell: this.#cell, credential: "ada", tokenizer: 0, prefixes };
       assert.deepEqual(
         this.dialled.splice(0).map((socket) => [socket.url, socket.hello]),
         [[url, { ...hello, relays: true }]],
@@ -201,6 +213,10 @@ export class Script {
     },
     "drafter stopped": () => assert.equal(this.drafter.produce, null),
     "drafter after": ({ tokens }) => assert.deepEqual(this.drafter.startedAfter, tokens),
+    told: async ({ is }) => {
+      await this.#pass(20);
+      assert.deepEqual(this.told, is);
+    },
     outcome: ({ is }) => assert.equal(this.seen.outcome, is),
   };
 }

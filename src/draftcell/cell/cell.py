@@ -405,7 +405,8 @@ class Cell:
         packed_ms = 0 if padding else PACKED_MS
         doubt = self.service.primary.doubt.name if self.service and self.serving else 0
         epoch = record.epoch if record else 0
-        return Status(epoch, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt, notice=self._notice)
+        status = Status(epoch, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt, notice=self._notice)
+        return replace(status, prefixes=self._resources.listener.named.version) if self.serving else status
 
     def _heartbeat(self, now: float) -> None:
         """Visit every link twice a second, a part at a time, and speak if it is quiet or its share has changed."""

@@ -3,9 +3,9 @@
 import asyncio
 import math
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
-from typing import Self
+from typing import Self, TypeVar
 
 from msgspec import Struct
 
@@ -24,13 +24,15 @@ from draftcell.models.text import ReplyText, Text
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import Enquire, Finish, Kept, Request, encode
+from draftcell.protocol.phone import Finish, Kept, Request
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
 LOOK_EVERY_S = 0.01
 ENQUIRY_GAP_S = 0.02  # which keeps well within a link's rate of messages
 ENQUIRE_AGAIN_S = 1.0
 USUALLY_KEPT, NOTHING_KEPT = Kept(0, 900, ()), Kept(0, 0, ())
+
+Shared = TypeVar("Shared")
 
 
 class Update(Struct):
@@ -229,7 +231,7 @@ class Client:
         self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
         self._phone.told = self._told
         self._kept, self._answered, self._enquiring = USUALLY_KEPT, asyncio.Event(), asyncio.Lock()
-        self._enquiries, self._enquire_at = 0, 0.0
+        self._enquire_at = 0.0
 
     @classmethod
     async def connect(
@@ -270,21 +272,22 @@ class Client:
 
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""
-        async with self._patiently():
-            await self._link()
-        return dict(self._phone.quoter.prefixes.texts)
+        return dict((await self._find(self._phone.prefixes)).texts)
 
     async def notice(self, *, text: bool | None = None) -> Notice:
         """The station's notice and tools as they are now. It costs a round trip only if they have changed.
 
         A phone with no drafter is not sent the text, unless the app asks for `text` in order to show it.
         """
+        return await self._find(lambda: self._phone.notice(text))
+
+    async def _find(self, look: Callable[[], Shared | None]) -> Shared:
         async with self._patiently():
-            while (notice := self._phone.notice(text)) is None:
+            while (found := look()) is None:
                 await asyncio.sleep(LOOK_EVERY_S)
                 self._check_open()
                 await self._link()
-        return notice
+        return found
 
     @property
     def holds_text(self) -> bool:
@@ -295,7 +298,7 @@ class Client:
 
         The answer covers every erasure that ended before the call. A phone that is denied drops all of its text.
         """
-        first = self._enquiries + 1
+        first = self._phone.enquiries + 1
         try:
             async with self._patiently(), self._enquiring:
                 while self._kept.serial < first:
@@ -312,9 +315,9 @@ class Client:
     async def _enquire(self) -> None:
         await asyncio.sleep(max(self._enquire_at - self._clock.time(), 0))
         await self._link()
-        self._enquiries, self._enquire_at = self._enquiries + 1, self._clock.time() + ENQUIRY_GAP_S
+        self._enquire_at = self._clock.time() + ENQUIRY_GAP_S
         self._answered.clear()
-        self._phone.links.send(encode(Enquire(self._enquiries)))
+        self._phone.enquire()
         with suppress(TimeoutError):
             async with asyncio.timeout(ENQUIRE_AGAIN_S):
                 await self._answered.wait()

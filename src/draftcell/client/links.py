@@ -18,6 +18,7 @@ from typing import Protocol
 import msgspec
 
 from draftcell.client.addresses import is_encrypted, no_weaker
+from draftcell.client.contact import Contact
 from draftcell.client.lookout import QUIET_S, Lookout
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
@@ -64,6 +65,7 @@ LATE_LOOK_S = 0.05
 MOST_MEMBERS = 16
 LONG_ASK_BYTES = 1000  # dearer than the handshake that it takes to be rid of it
 CALL, LOST = encode(Alive()), encode(Alive(lost=True))
+NO_PREFIXES = Prefixes(0, {})
 
 
 class Owner(Protocol):
@@ -74,7 +76,7 @@ class Owner(Protocol):
 
     def answered(self, message: Answer, by_primary: bool) -> None: ...
 
-    def offered(self, texts: Prefixes | Posted) -> None: ...
+    def offered(self, line: "Line", texts: Prefixes | Posted) -> None: ...
 
     def greet(self, line: "Line", give_up: Callable[[str], object]) -> None:
         """Send the hello for a new link, now or once there is a token. If none can be had, give the link up."""
@@ -88,8 +90,11 @@ class Owner(Protocol):
 class Line:
     """One link, and what was last heard on it."""
 
-    def __init__(self, links: "Links", network: Network, url: str, now: float) -> None:
+    def __init__(self, links: "Links", network: Network, url: str, clock: Clock) -> None:
+        now = clock.time()
         self.url = url
+        self.contact = Contact(clock)
+        self.prefixes = NO_PREFIXES  # its server's: those that the hello named, until it sends others
         self.status: Status | None = None  # None while the link is opening
         self.heartbeat = b""  # the status as it came, so that its repeats need no decoding
         self.dialled_at = self.heard_at = now
@@ -175,6 +180,15 @@ class Links:
     def ungreeted(self) -> list[Line]:
         return [line for line in self._all() if not (line.greeted or self._stopped)]
 
+    def prefixes(self, held: Prefixes) -> Prefixes | None:
+        """The primary's, if this phone has them. Any other server may have missed an edit, and so may a relay."""
+        if (primary := self.primary) is None or primary.status is None:
+            return None
+        if (version := primary.status.prefixes) is None:
+            return primary.prefixes
+        known = held, NO_PREFIXES, *(line.prefixes for line in self._all())
+        return next((prefixes for prefixes in known if prefixes.version == version), None)
+
     def holds(self, line: Line) -> bool:
         return not self._stopped and line in self._all()
 
@@ -226,6 +240,7 @@ class Links:
         if self._stopped:
             return
         line.heard_at = now = self._clock.time()
+        line.contact.heard(now)
         if now > self._heard_at + LIVE_S and line.status:  # the radio is back, and the primary should soon be heard
             self._relay_at = max(self._relay_at, now + LIVE_S)
         self._heard_at = now
@@ -242,8 +257,9 @@ class Links:
         if isinstance(message, Ack):
             self._owner.answered(message, line is self.primary)
         elif isinstance(message, Prefixes | Posted):
-            self._owner.offered(message)
+            self._owner.offered(line, message)
         elif isinstance(message, Kept):
+            line.contact.answered(message.serial)
             self._owner.told(message)
         elif not isinstance(message, Status):
             if line is self._last_primary:
@@ -327,7 +343,7 @@ class Links:
             line.link.send(CALL)
 
     def _dial_beside(self, url: str) -> None:
-        line = self._beside = Line(self, self._network, url, self._clock.time())
+        line = self._beside = Line(self, self._network, url, self._clock)
         self._owner.greet(line, partial(self._lacks_token, line))
 
     def _tend_silent(self, now: float) -> None:
@@ -582,7 +598,7 @@ class Links:
                     self._lines[url], self._beside = beside, None
                     return
                 self._discard(beside)
-            line = self._lines[url] = Line(self, self._network, url, now)
+            line = self._lines[url] = Line(self, self._network, url, self._clock)
             self._shunned.discard(url)
             winner = url == self._members[0] and 0 < self.epoch < self.known_epoch
             within_s = (REACH_WINNER_S if winner else REACH_WITHIN_S) * 2 ** self._unreached[url]

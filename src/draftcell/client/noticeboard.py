@@ -4,7 +4,7 @@ from math import inf
 
 import msgspec
 
-from draftcell.client.links import LIVE_S, Line, Links
+from draftcell.client.links import Line, Links
 from draftcell.models.notices import Notice
 from draftcell.models.text import Tool
 from draftcell.protocol.phone import NOTICE_MARK, Look, Posted, encode
@@ -17,7 +17,8 @@ _tools = msgspec.json.Decoder(tuple[Tool, ...])
 class Noticeboard:
     def __init__(self) -> None:
         self.held = Notice()
-        self._asked: tuple[Line, int, str, bool] | None = None
+        self._asked: tuple[Line, int, str] | None = None
+        self._asked_text = False
         self._again_at = -inf
 
     @property
@@ -26,16 +27,17 @@ class Noticeboard:
         return {NOTICE_MARK + self.held.version: self.held.text} if self.held.text else {}
 
     def current(self, links: Links, with_text: bool, now: float) -> Notice | None:
-        """None until a primary has lately named the version, and this phone has it. Call again soon."""
+        """None until this phone has the version that the primary names. Call again soon."""
         line = links.primary
-        if line is None or line.status is None or now > line.heard_at + 2 * LIVE_S:
+        if line is None or line.status is None:
             return None
         if not line.status.notice:
             return Notice()
         if line.status.notice == self.held.version and (self.held.text is not None or not with_text):
             return self.held
-        if (asking := (line, line.epoch, line.status.notice, with_text)) != self._asked or now > self._again_at:
-            self._asked, self._again_at = asking, now + LOOK_AGAIN_S
+        asking = line, line.epoch, line.status.notice
+        if asking != self._asked or with_text > self._asked_text or now > self._again_at:
+            self._asked, self._asked_text, self._again_at = asking, with_text, now + LOOK_AGAIN_S
             links.send(encode(Look(with_text)))
         return None
 

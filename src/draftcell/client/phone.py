@@ -21,6 +21,7 @@ from draftcell.protocol.phone import (
     VERSION,
     Ack,
     Answer,
+    Enquire,
     Hello,
     Kept,
     Leave,
@@ -85,6 +86,7 @@ class Phone:
         self.denial: str | None = None  # the latest since there was a primary
         self.denial_is_final = False
         self.told: Callable[[Kept], object] = lambda kept: None
+        self.enquiries = 0
         self._clock = clock
         self._network = network
         self._drafter = drafter
@@ -202,24 +204,45 @@ class Phone:
         """A token goes to every link that waits, since a slow function may answer only after the asker is gone."""
         hello = encode(Hello(VERSION, self.cell, token, self._drafter.tokenizer, self.quoter.prefixes.version, True))
         for line in self.links.ungreeted:
-            line.greeted = True
+            line.greeted, line.prefixes = True, self.quoter.prefixes
             line.link.send(hello)
 
-    def offered(self, texts: Prefixes | Posted) -> None:
+    def offered(self, line: Line, texts: Prefixes | Posted) -> None:
         if isinstance(texts, Posted):
             self.quoter.noticeboard.posted(texts)
         else:
-            self.quoter.prefixes = texts
+            held = self.quoter.prefixes
+            line.prefixes = held if held.version == texts.version else texts
+            self.quoter.prefixes = self.links.prefixes(held) or (held if self.links.epoch else line.prefixes)
+
+    def enquire(self) -> int:
+        self.enquiries += 1
+        self.links.send(encode(Enquire(self.enquiries)))
+        return self.enquiries
+
+    def prefixes(self) -> Prefixes | None:
+        """The primary's named prefixes, or None while the phone is finding out. Call again soon."""
+        if (prefixes := self.links.prefixes(self.quoter.prefixes) if self._in_touch() else None) is not None:
+            self.quoter.prefixes = prefixes
+        return prefixes
 
     def notice(self, text: bool | None = None) -> Notice | None:
         """The cell's notice, or None while it is being fetched. By default, only a phone that drafts gets its text."""
-        if self.links.primary is None and self.session is None:
-            self.links.need(True)
+        if not self._in_touch():
+            return None
         with_text = not isinstance(self._drafter, NoDrafter) if text is None else text
         return self.quoter.noticeboard.current(self.links, with_text, self._clock.time())
 
+    def _in_touch(self) -> bool:
+        if (primary := self.links.primary) is not None and primary.contact.current(self.enquire):
+            return True
+        if self.session is None:
+            self.links.need(True)
+        return False
+
     def switched(self) -> None:
         self.denial = None
+        self.quoter.prefixes = self.links.prefixes(self.quoter.prefixes) or self.quoter.prefixes
         if session := self.session:
             session.switched()
 

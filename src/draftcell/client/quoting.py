@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from draftcell.client.links import NO_PREFIXES
 from draftcell.client.noticeboard import Noticeboard
 from draftcell.models.chats import common_length
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_QUOTES
-from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Prefixes, Request, Said
+from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said
 
 SESSIONS_KEPT = 8
 LEAST_CHARS = 32  # a quote costs about this many bytes
@@ -30,7 +31,7 @@ class Quoter:
     """Owns the phone's belief about what the cell has. A wrong belief costs a round trip, and changes no text."""
 
     def __init__(self, text: Text | None) -> None:
-        self.prefixes = Prefixes(0, {})
+        self.prefixes = NO_PREFIXES
         self.noticeboard = Noticeboard()
         self.earlier: list[Earlier] = []  # the latest first
         self._text = text

@@ -263,6 +263,7 @@ class Status(Message, tag=16):
     relayed: bool = False  # the primary says this, through the standby at the other end of the link
     doubt: int = 0  # names this term, while it serves only sessions that their phones vouch for
     notice: str = ""  # the version of the cell's, if it has one
+    prefixes: int | None = None  # their version. It is sent only if `relayed`, since that link's own are the standby's.
 
 
 class Admit(Message, tag=17):
@@ -404,14 +405,14 @@ def encode_resume(resume: Resume) -> bytes:
 
 
 def encode_status(status: Status) -> bytes:
-    return encode(_fields(status))
+    return encode(status if status.relayed and status.prefixes is not None else _fields(status))
 
 
 def _fields(message: Vouching | Status) -> tuple[object, ...]:
     """With the tag, and without the last fields unless there is a doubt or a notice."""
     fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
-    if isinstance(message, Status) and not message.notice:
-        fields = fields[:-1]
+    if isinstance(message, Status):
+        fields = fields[:-1] if message.notice else fields[:-2]
     return fields if fields[-1] else fields[:-1]
 
 
