@@ -41,6 +41,7 @@ DEPARTURES = Tool(
 ONE_SENTENCE = 'start: "The next train" /[^<.\\n]+/ "."'
 MAX_TOKENS = 80
 TURNS_KEPT = 4
+TRIES = 4
 
 
 def departures(to: str) -> str:
@@ -53,16 +54,22 @@ def publish(admin_port: int, text: str) -> str:
     """Returns the version. Any server takes this call. A cell of `draftcell up` has no secret, so any token will do."""
     tools = [] if text else [{key: getattr(DEPARTURES, key) for key in ("name", "description", "parameters")}]
     url, body = f"http://127.0.0.1:{admin_port}/cells/0/notice", json.dumps({"text": text, "tools": tools}).encode()
-    with urllib.request.urlopen(urllib.request.Request(url, body, {"Authorization": "Bearer -"}, method="PUT")) as put:
+    request = urllib.request.Request(url, body, {"Authorization": "Bearer -"}, method="PUT")
+    with urllib.request.urlopen(request, timeout=10) as put:
         return str(json.load(put)["version"])
 
 
-async def announce(client: Client, admin_port: int, text: str) -> None:
-    try:
-        before = (await client.notice()).version
-        version = await asyncio.to_thread(publish, admin_port, text)
-    except OSError as error:
-        print(f"[not published: {error}]", flush=True)
+async def announce(client: Client, admin_ports: list[int], text: str) -> None:
+    before = (await client.notice()).version
+    for port in admin_ports * TRIES:  # a server may be down, or the cell may be changing servers
+        try:
+            version = await asyncio.to_thread(publish, port, text)
+            break
+        except OSError as error:
+            trouble = error
+            await asyncio.sleep(0.5)
+    else:
+        print(f"[not published: {trouble}]", flush=True)
         return
     while (await client.notice()).version == before != version:  # phones hear a moment after the operator does
         await asyncio.sleep(0.05)
@@ -75,14 +82,19 @@ class Assistant:
         self._text = text
         self._system = system
         self._turns: list[list[ChatMessage]] = []
+        self._notice = ""  # the version that those turns were answered under
         self._may_skip_lookup = may_skip_lookup
 
     async def answer(self, question: str) -> None:
         turn, notice = [ChatMessage("user", question)], await self._client.notice()
         notice = notice if notice.version else Notice(tools=(DEPARTURES,))  # nothing has been published yet
+        runnable = tuple(DEPARTURES for tool in notice.tools if tool.name == DEPARTURES.name)  # it has no other
+        notice = Notice(notice.version, notice.text, runnable)
+        if notice.version != self._notice:  # a small model would repeat its old answers
+            self._turns, self._notice = [], notice.version
         self._turns = [*self._turns[-TURNS_KEPT:], turn]
         calling = tool_grammar(notice.tools, required=not self._may_skip_lookup, parallel=False) if notice.tools else ""
-        turn.append(await self._generate(notice, calling))
+        turn.append(await self._generate(notice, calling, may_call=bool(calling)))
         for call in turn[-1].calls:
             result = departures(**json.loads(call.arguments))  # the grammar allows no other name or arguments
             print(f"[departures({call.arguments}): {result}]", flush=True)
@@ -91,14 +103,14 @@ class Assistant:
             turn.append(await self._generate(notice, ONE_SENTENCE))
         print(f"  (from {self._client.primary})", flush=True)
 
-    async def _generate(self, notice: Notice, grammar: str) -> ChatMessage:
+    async def _generate(self, notice: Notice, grammar: str, may_call: bool = False) -> ChatMessage:
         """The model's next message, whose text is shown as it becomes final. A failover is only a pause."""
         system = ChatMessage("system", notice.after(self._system))
         messages = [system, *(message for turn in self._turns for message in turn)]
         prefix, prompt = chat_blocks(self._text, messages, notice.tools)
         request = Request(prompt, secrets.randbits(63), MAX_TOKENS, prefix=prefix, decoding=Decoding(grammar=grammar))
-        reader, said = CallReader(), ""
-        async for text in self._client.ask(request).text():
+        reader, said = CallReader(may_call=may_call), ""
+        async for text in self._client.ask(request, new=True).text():
             for piece in reader.feed(text):
                 if piece.call is None:
                     said += piece.text
@@ -117,7 +129,8 @@ def next_line() -> Future[str]:
 
 async def main(options: argparse.Namespace) -> None:
     text, drafter = load_text(options.model), load_drafter(options.drafter) if options.drafter else None
-    servers = [f"ws://127.0.0.1:{options.port + 3 * number}" for number in range(3)]
+    ports = [options.port + 3 * number for number in range(3)]
+    servers = [f"ws://127.0.0.1:{port}" for port in ports]
     async with Client(servers, f"rider-{secrets.token_hex(4)}", text=text, drafter=drafter) as client:
         if (system := (await client.prefixes()).get("trip-help")) is None:
             sys.exit("the cell has no prefix named trip-help: start it with --prefix trip-help=FILE")
@@ -125,7 +138,7 @@ async def main(options: argparse.Namespace) -> None:
         print(f"Ask about trains to {', '.join(TIMETABLE)}. Ctrl-D quits.", flush=True)
         while line := await asyncio.wrap_future(next_line()):
             if line.startswith("/notice"):
-                await announce(client, options.port + 2, line.removeprefix("/notice").strip())
+                await announce(client, [port + 2 for port in ports], line.removeprefix("/notice").strip())
             elif line.strip():
                 await assistant.answer(line.strip())
 
