@@ -147,7 +147,7 @@ SmolLM2-360M, after a call and its result, with no more calls allowed, on four c
 | No `<tool` | `<help_tool>` or `<hugging_face_response>` |
 | No `<tool_`, and no `<` to begin with | Plain words, four times, though all four were apologies |
 
-I had expected the second to do. Cutting the text at a marker alone gives an empty reply. So a model that obeys grammars gets the last rule, and the reader cuts for every model.
+I had expected the second to do. Cutting the text at a marker alone gives an empty reply. So a model that obeys grammars got the last rule, until that [proved to change other replies](bugs/hidden-grammar.md). The reader still cuts for every model.
 
 ## The limits of schemas and grammars
 

@@ -40,7 +40,7 @@ Every 10 s, the phones that have any text ask too, so that it also leaves memory
 | Tell phones in `Status` | It saves the round trip. But an idle phone's link may be closed or late just when another phone of the pool sends the text. |
 | Replace a phone that has old text with a new one | A gateway with no token file draws a new name for each phone, and would no longer hear about the old one. |
 
-A denied phone can get no answer, and revoking usually comes before erasing. So its text counts as erased. That costs a conversation whose token has only run out, with an error that says what to send.
+A denied phone can get no answer, and revoking usually comes before erasing. So its text counts as erased. That cost [a conversation whose token had only run out](late-token-lost-responses.md), so now only a revocation counts.
 
 ## Caches lose text by themselves
 

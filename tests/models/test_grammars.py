@@ -156,13 +156,10 @@ def test_a_reply_that_may_call_cannot_begin_with_a_marker_that_would_leave_it_em
     assert not any(takes(grammar, text) for text in ("<tool_response>", "\n</tool_call>", f"<tool_response>{call}"))
 
 
-def test_a_model_that_has_seen_calls_and_may_make_none_is_held_to_words(tiny):
+def test_a_chat_that_has_had_calls_gets_no_grammar_that_it_did_not_ask_for(tiny):
     call = {"id": "a", "function": {"name": "fares", "arguments": "{}"}}
     chat = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "a", "content": "2.80"}]
-    grammar = ChatBody.parse(json.dumps({"messages": chat}).encode()).request(tiny.text, 9).decoding.grammar
-    assert not tiny.vet(asking(grammar))
-    assert all(takes(grammar, text) for text in ("", "It is < 3 pounds.\n"))
-    assert not any(takes(grammar, text) for text in ("<tool_call>", "\n<help_tool>", "Wait. <tool_call_2>"))
+    assert ChatBody.parse(json.dumps({"messages": chat}).encode()).request(tiny.text, 9).decoding is None
 
 
 @pytest.mark.cluster

@@ -5,7 +5,7 @@ import contextlib
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Annotated
 
@@ -18,12 +18,13 @@ from draftcell.client import Client, ClientError, find_station, load_drafter, lo
 from draftcell.client.credential import TokenSource
 from draftcell.client.phone import check_station
 from draftcell.errors import UserError
-from draftcell.gateway.stations import Stations
+from draftcell.gateway.stations import Model, Stations
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.load import STAND_IN, is_table
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
 from draftcell.models.standin.drafter import HashDrafter
+from draftcell.models.text import Text
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.settings import Fleet, ModelSettings, cell_urls, load_fleet
@@ -80,31 +81,47 @@ class Phones:
                 asyncio.run(self._find_stations(options.url, stations or [""]))
             except (ClientError, ValueError) as error:
                 raise UserError(printable(str(error))) from None
+        self.model, self.text, _ = self.stations.models[self.stations.cell]
         self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
 
     def _read_stations(self, fleet: Fleet | None, stations: Sequence[str]) -> None:
         options = self._options
-        self.model: str = options.model or self._target.name
-        real = fleet is not None and self.model == fleet.model.name != STAND_IN
-        self.context_tokens = self._target.context_tokens if real else None
         servers = {options.cell: LOCAL_SERVERS}
         if fleet is not None:
             servers = {cell.id: cell_urls(fleet, cell.id) for cell in fleet.cells}
         servers |= dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
         if options.cell not in servers:
             raise UserError(f"{self._fleet_file}: cells: there is no cell {options.cell}")
-        self.stations = Stations(servers, options.cell)
-        self.text = load_text(self.model)
+        settings = dict.fromkeys(servers, self._target)
+        if fleet is not None and fleet.pilot is not None:
+            settings |= {cell.id: fleet.pilot.model for cell in fleet.pilot_cells()}
+        self._target, self.stations, text_of = settings[options.cell], Stations(servers, options.cell), cache(load_text)
+        for number, model in settings.items():
+            name = options.model if options.model and model.name == self._target.name else model.name
+            context_tokens = model.context_tokens if name == model.name != STAND_IN else None
+            with self._unless_elsewhere(number):
+                self.stations.models[number] = Model(name, text_of(name), context_tokens)
+
+    def _unless_elsewhere(self, cell: int) -> contextlib.AbstractContextManager[None]:
+        """A model that this machine lacks stops only a move to its cell, if that is another."""
+        return contextlib.nullcontext() if cell == self.stations.cell else contextlib.suppress(UserError)
 
     async def _find_stations(self, url: str, names: Sequence[str]) -> None:
         options, token = self._options, self._credential(0)
         found = [await find_station(url, name, token, tls=self._tls, patience_s=options.patience_s) for name in names]
         first, cells = found[0], {name: each.cell for name, each in zip(names, found, strict=True) if name}
         self.stations = Stations({each.cell: each.servers for each in found}, first.cell, cells)
-        self.model, self.context_tokens = options.model or first.model, first.context_tokens
-        if (text := load_text(options.model) if options.model else await first.text()) is None:
-            raise UserError(printable(f"the fleet's model is {first.model}: install it here, and name it with --model"))
-        self.text, self._published = text, None if options.drafter else await first.ngrams()
+        texts: dict[str, Text | None] = {}
+        for each in found:
+            named = options.model if each.model == first.model else None
+            with self._unless_elsewhere(each.cell):
+                if (key := repr((each.model, each.files))) not in texts:
+                    texts[key] = load_text(named) if named else await each.text()
+                if (text := texts[key]) is None:
+                    advice = "install it here, and name it with --model"
+                    raise UserError(printable(f"the fleet's model is {each.model}: {advice}"))
+                self.stations.models[each.cell] = Model(named or each.model, text, each.context_tokens)
+        self._published = None if options.drafter else await first.ngrams()
 
     def hire(self, count: int, token_file: Path | None) -> int:
         """How many staff phones there are. A cell takes any other token for a rider's, so none is let through."""

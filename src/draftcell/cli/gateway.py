@@ -111,7 +111,11 @@ def gateway(
     count = phones or (most if source.tokens else usual)
     if count > most:
         raise UserError(f"--phones {count}: each needs a token, and {options.token_file} has {most}")
-    source.text = for_many_users(source.model, source.text)
+    models = source.stations.models
+    distinct = {id(model.text): model for model in models.values()}
+    texts = {key: for_many_users(model.name, model.text) for key, model in distinct.items()}
+    models |= {cell: model._replace(text=texts[id(model.text)]) for cell, model in models.items()}
+    model = models[source.stations.cell]
     prepare()
 
     async def run() -> None:
@@ -119,12 +123,12 @@ def gateway(
         stop, drain = stop_signal(signal.SIGINT), stop_signal(signal.SIGTERM)
         app = Gateway(
             pool,
-            source.text,
-            source.model,
+            model.text,
+            model.name,
             max_tokens,
             access,
             stations=source.stations,
-            context_tokens=source.context_tokens,
+            context_tokens=model.context_tokens,
             aliases=model_alias or (),
             staff=Pool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
             if staff_phones

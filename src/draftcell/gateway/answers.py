@@ -50,6 +50,9 @@ class Answer(ABC):
     def failure(self, error: ApiError) -> bytes:
         """The end of a stream that has broken."""
 
+    def keep(self) -> None:  # noqa: B027
+        """It has ended or broken off. An API whose ids can be named later stores what the caller was given."""
+
     async def _pieces(self) -> AsyncIterator[Delta]:
         async for text in self._reply.text():
             if not self._text:

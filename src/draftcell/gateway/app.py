@@ -30,10 +30,10 @@ from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
 from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory
-from draftcell.gateway.stations import Stations
+from draftcell.gateway.stations import Model, Stations
 from draftcell.models.text import Text
 from draftcell.net.callers import callers
-from draftcell.protocol.phone import Circle, Request
+from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
 from draftcell.protocol.requests import TOO_LONG, objection
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
@@ -57,6 +57,7 @@ class Asked(NamedTuple):
     shape: Callable[[Source], Answer]
     names: dict[str, str]  # what the caller's API calls the fields of `body`
     conversation: Conversation
+    model: Model
 
 
 class Gateway:
@@ -78,20 +79,21 @@ class Gateway:
         """The phones of `staff` take the requests for the priority tier."""
         self._pool = pool
         self._tiers = {"default": pool} | ({"priority": staff} if staff else {})
-        self._text = text
-        self._model = {"id": model, "object": "model", "created": int(time.time()), "owned_by": "draftcell"}
-        self._name = model
-        unpinned = model.partition("@")[0].rstrip("/")
-        self._names = {model, unpinned, unpinned.rpartition("/")[2], *ANY_MODEL, *aliases}
+        self._first_model = Model(model, text, context_tokens)
+        self._created = int(time.time())
+        self._aliases = {*ANY_MODEL, *aliases}
         self._max_tokens = max_tokens
         self._access = access
         self._stations = stations
-        self._context_tokens = context_tokens
         self._readers = ThreadPoolExecutor(1, "short bodies"), ThreadPoolExecutor(1, "long bodies")
         self._memory = Memory()
         self._metrics = Metrics(pool, ROUTES)
         self._draining = False
         self._under_way: set[asyncio.Future[None]] = set()
+
+    @property
+    def _model(self) -> Model:
+        return self._stations.models[self._stations.cell] if self._stations else self._first_model
 
     @contextlib.asynccontextmanager
     async def listening(self, host: str, port: int, tls: ssl.SSLContext | None = None) -> AsyncIterator[int]:
@@ -152,15 +154,19 @@ class Gateway:
         return web.json_response(msgspec.to_builtins(await self._pool.run("", _shared)))
 
     async def _models(self, http: web.Request) -> web.Response:
-        return web.json_response({"object": "list", "data": [self._model]})
+        return web.json_response({"object": "list", "data": [self._listing()]})
 
     async def _one_model(self, http: web.Request) -> web.Response:
         self._check_model(http.match_info["name"])
-        return web.json_response(self._model)
+        return web.json_response(self._listing())
+
+    def _listing(self) -> dict[str, object]:
+        return {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
 
     def _check_model(self, name: str) -> None:
-        if name not in self._names and "*" not in self._names:
-            message = f"the only model here is {self._name}; the gateway's --model-alias gives it other names"
+        unpinned = (own := self._model.name).partition("@")[0].rstrip("/")
+        if name not in {own, unpinned, unpinned.rpartition("/")[2], *self._aliases} and "*" not in self._aliases:
+            message = f"the only model here is {own}; the gateway's --model-alias gives it other names"
             raise ApiError(HTTPStatus.NOT_FOUND, "model_not_found", message, param="model")
 
     async def _station(self, stations: Stations, http: web.Request) -> web.Response:
@@ -174,6 +180,8 @@ class Gateway:
         cell = stations.names.get(asked) if isinstance(asked, str) else asked
         if cell is None or cell not in stations.servers:
             raise bad_field("cell", f"cell {asked} is not in the gateway's fleet file, nor named by --station")
+        if cell not in stations.models or stations.models[cell].text.tokenizer != self._model.text.tokenizer:
+            raise bad_field("cell", f"cell {asked} has a model that this gateway cannot read; start a gateway there")
         if cell != stations.cell:
             stations.cell = cell
             for pool in self._tiers.values():
@@ -192,7 +200,7 @@ class Gateway:
             asked = await loop.run_in_executor(reader, read, None)
             while isinstance(asked, Pool):
                 asked = await loop.run_in_executor(reader, read, await asked.run("", _shared))
-            await asked.conversation.confirm()
+            await asked.conversation.confirm(asked.conversation.phones)
             pool, request = self._tiers[asked.body.tier], asked.request
             return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
         except (ApiError, ClientError, web.HTTPClientError) as cause:
@@ -210,6 +218,7 @@ class Gateway:
     def _read(self, http: web.Request, kind: Kind, data: bytes, shared: Shared | None) -> Asked | Pool:
         """It can take seconds, so it must not run on the loop. It gives a pool if it needs that one's shared texts."""
         shape: Callable[[Source], Answer] = Completion
+        _, text, most = model = self._model
         usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory, self._access.circle(http, ""))
         try:
             body = kind.parse(data)
@@ -223,31 +232,34 @@ class Gateway:
                 shape, usual = partial(Response, body, history, conversation), RESPONSE_TOKENS
                 body, names = body.chat(history), CHAT_NAMES
             body.begin_with(shared or Shared())
-            request = body.request(self._text, self._max_tokens or usual)
-            circle = Circle(self._access.circle(http, body.cache_salt), body.common_chars(self._text, request))
+            request = body.request(text, self._max_tokens or usual)
+            circle = Circle(self._access.circle(http, body.cache_salt), body.common_chars(text, request))
             request = replace(request, circle=circle)
             if reason := objection(request):
                 raise from_objection(reason, body.grammar_field())
-            prompt_tokens = self._text.count(request.text)
+            prompt_tokens = text.count(request.text)
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error
         except ApiError as error:
             raise error.renamed(names) from None
-        if (most := self._context_tokens) is not None and prompt_tokens >= most:
+        if most is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         request = replace(request, stop=()) if body.structured() else request
-        return Asked(body, request, prompt_tokens, shape, names, conversation)
+        return Asked(body, request, prompt_tokens, shape, names, conversation, model)
 
     async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
-        body, request, prompt_tokens, shape, names, conversation = asked
+        body, request, prompt_tokens, shape, names, conversation, model = asked
         if body.notice:
             await client.notice(text=True)  # so that this phone need not upload it
         if not request.prefix:
             prefix, prompt = client.split(request.prompt, request.secret)
             request = replace(request, prefix=prefix, prompt=prompt)
+        erasures = await conversation.confirm_for(client)
+        request = replace(request, circle=request.circle and replace(request.circle, erasures=erasures))
 
         def failure(cause: ClientError) -> bytes:
             call.outcome = (error := from_client(cause)).code
+            answer.keep()
             return answer.failure(error)
 
         async def events() -> AsyncIterator[bytes]:
@@ -260,15 +272,22 @@ class Gateway:
             try:
                 await call.reply.admission()
             except RequestError as error:
+                if error.code == ERASED_SINCE:
+                    await conversation.confirm({client})
+                    return await self._ask(http, asked, call, client)
                 raise from_client(error, body.grammar_field()).renamed(names) from None
+            if model != self._model:
+                raise UnavailableError("the gateway has moved to a station with another model; ask again")
             conversation.origins.add((client, call.reply.erasures))
-            answer = shape(
-                Source(call.reply, body, self._name, prompt_tokens, self._text.controls.values(), call.began)
-            )
-            if body.stream:
-                return await stream(http, events(), failure)
-            response, call.outcome = web.json_response(await answer.whole()), OK
-            return response
+            controls = model.text.controls.values()
+            answer = shape(Source(call.reply, body, model.name, prompt_tokens, controls, call.began))
+            try:
+                if body.stream:
+                    return await stream(http, events(), failure)
+                response, call.outcome = web.json_response(await answer.whole()), OK
+                return response
+            finally:
+                answer.keep()
 
 
 async def _shared(client: Client) -> Shared:

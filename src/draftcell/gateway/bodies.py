@@ -23,8 +23,9 @@ from draftcell.gateway.messages import (
 from draftcell.models.chats import chat_blocks, opening_chars
 from draftcell.models.notices import GAP, Notice
 from draftcell.models.text import Text, Tool
-from draftcell.models.tools import WORDS_GRAMMAR, CallReader, SchemaError, json_grammar, tool_grammar
+from draftcell.models.tools import CallReader, SchemaError, json_grammar, tool_grammar
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
+from draftcell.protocol.nesting import TOO_DEEP, too_deep
 from draftcell.protocol.phone import Decoding, Request
 
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
@@ -38,6 +39,8 @@ def _decode(data: bytes) -> dict[str, Any]:
 
     An error would end the conversation for good, since the app sends the same history with every turn.
     """
+    if too_deep(data):
+        raise bad_field(None, TOO_DEEP)
     return msgspec.json.decode(SURROGATES.sub(lambda found: found[1] or rb"\ufffd", data), type=dict[str, Any])
 
 
@@ -92,7 +95,7 @@ class Common(Strict, kw_only=True):
 
     @classmethod
     def parse(cls, data: bytes) -> Self:
-        fields = acted_on(_decode(data), cls.__struct_fields__)
+        fields = acted_on(_decode(data), cls.__struct_encode_fields__)
         cls._tidy(fields)
         try:
             return msgspec.convert(fields, cls)
@@ -141,13 +144,12 @@ class Body(Common, kw_only=True):
         schema = self.response_format.schema
         return "" if schema is None else json_grammar(schema)
 
-    def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int, otherwise: str = "") -> Request:
-        """`otherwise` is the grammar if the fields ask for none."""
+    def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Request:
         seed = secrets.randbits(63) if self.draws_seed() else (self.seed or 0) % 2**64
         max_tokens = max_tokens if self.max_tokens is None else min(self.max_tokens, MAX_REPLY_TOKENS)
         top_k = 0 if self.top_k == -1 else self.top_k
         try:
-            grammar = self._grammar() or otherwise
+            grammar = self._grammar()
         except SchemaError as error:
             name = "tools" if error.tool else "response_format"
             raise bad_field(name, f"{name} is not supported as it is: {error}") from None
@@ -166,17 +168,22 @@ class Body(Common, kw_only=True):
 class ChatBody(Body, kw_only=True):
     messages: Annotated[list[Message], Meta(min_length=1)]
     max_completion_tokens: int | None = None
-    tools: tuple[FunctionTool, ...] = ()
+    given_tools: tuple[FunctionTool, ...] | None = field(default=None, name="tools")
     tool_choice: Literal["none", "auto", "required"] | FunctionTool = "auto"
     parallel_tool_calls: bool = True
 
+    @property
+    def tools(self) -> tuple[FunctionTool, ...]:
+        return self.given_tools or ()
+
     def begin_with(self, shared: Shared) -> None:
-        """The operator's texts go first, where riders share them. A notice brings its tools, if this has none."""
+        """The operator's texts go first, where riders share them. A notice brings its tools, if `tools` is absent."""
         if opening := self._opening(shared):
             own = self.messages.pop(0).plain().content if self.messages[0].plain().role == "system" else ""
             self.messages.insert(0, Message("system", GAP.join(filter(None, (opening, own)))))
-        if self.notice and not self.tools:
-            self.tools = tuple(FunctionTool("function", Function(*astuple(tool))) for tool in shared.notice.tools)
+        if self.notice and self.given_tools is None:
+            functions = (Function(*astuple(tool)) for tool in shared.notice.tools)
+            self.given_tools = tuple(FunctionTool("function", each) for each in functions)
 
     def common_chars(self, text: Text, request: Request) -> int:
         """Its system messages and tools."""
@@ -195,9 +202,7 @@ class ChatBody(Body, kw_only=True):
             raise bad_field("tools", "tools must each have a name of their own")
         if self.tool_choice not in ("none", "auto") and not self._callable():
             raise bad_field("tool_choice", "tool_choice asks for a call, but of no function that is in tools")
-        can_hold = getattr(text, "takes_grammars", False) and not (self.min_tokens or self.ignore_eos)
-        words = WORDS_GRAMMAR if can_hold and self._shows_calls() else ""
-        return self._request(*chat_blocks(text, conversation(self.messages), self._offered()), max_tokens, words)
+        return self._request(*chat_blocks(text, conversation(self.messages), self._offered()), max_tokens)
 
     def grammar_field(self) -> str:
         return "tools" if self._callable() else super().grammar_field()

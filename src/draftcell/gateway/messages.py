@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from draftcell.gateway.errors import bad_field
 from draftcell.models.text import ChatMessage, Tool, ToolCall
 from draftcell.models.tools import TOOL_NAME
+from draftcell.protocol.nesting import TOO_DEEP, too_deep
 
 Name = Annotated[str, Meta(pattern=TOOL_NAME)]
 
@@ -25,6 +26,10 @@ class CalledFunction(Strict):
     name: Name
     arguments: str
     parsed_arguments: Any = None  # this and `parsed` and `index` are added to an answer by the `openai` SDK
+
+    def __post_init__(self) -> None:
+        if too_deep(self.arguments.encode()):
+            raise bad_field("messages", f"in a call's arguments, {TOO_DEEP}")
 
 
 class Call(Strict):

@@ -29,7 +29,6 @@ def text_file(text: Text, vocabulary: int, rules: ChatRules) -> bytes:
         "tokenizer": text.tokenizer,
         "controls": text.controls,
         "stop_strings": text.stop_strings,
-        "takes_grammars": getattr(text, "takes_grammars", False),
         "pieces": [text.piece(token).decode("latin-1") for token in range(vocabulary)],
     }
     return msgspec.json.encode(msgspec.structs.asdict(rules) | described)

@@ -35,7 +35,7 @@ class Text(Protocol):
     """A model's tokenizer and chat template.
 
     Some have more, which callers do without if it is missing: `encode`, `encode_replies` and `end_tokens` for guesses,
-    `takes_grammars`, a quicker `unchecked_prompt`, and `published` for phones in other languages.
+    a quicker `unchecked_prompt`, and `published` for phones in other languages.
     """
 
     tokenizer: int  # the vocabulary's fingerprint, as in a phone's hello

@@ -18,10 +18,6 @@ TOOL_NAME = r"^[A-Za-z0-9_.-]{1,64}\Z"
 OPEN = "<tool_call>"
 CLOSE = "}\n</tool_call>"
 MARKERS = (OPEN, "</tool_call>", "<tool_response>", "</tool_response>")
-# For a model that has seen calls and may make none. Denied only the markers, it writes <tool_call_2> or <help_tool>.
-WORDS_GRAMMAR = r"""start: WORDS
-WORDS: /\s*([^<\s](?s:.*))?/ & ~/(?s:.*)<\/?tool_(?s:.*)/
-"""
 OFFER = """You can call these functions:
 <tools>
 {tools}
@@ -208,8 +204,10 @@ def _head(name: str) -> str:
 
 
 def _arguments(tool: Tool) -> dict[str, Any]:
-    """A function takes only the arguments that it names, unless its schema says otherwise."""
+    """A function takes only the arguments that it names, unless its schema says otherwise, or is that of any object."""
     schema = {"type": "object"} | tool.parameters
+    if "type" in tool.parameters and "properties" not in tool.parameters:
+        return schema
     named, required = tool.parameters.get("properties", {}), tool.parameters.get("required", [])
     closable = isinstance(named, dict) and isinstance(required, list) and set(map(str, required)) <= named.keys()
     return schema | {"additionalProperties": False} if closable and not _OPEN_ENDED & schema.keys() else schema

@@ -4,10 +4,6 @@ import { CLOSE, headOf, OPEN } from "./calls.js";
 import { isObject, spaced } from "./json.js";
 import { enforceable, misread } from "./schemas.js";
 
-/** For a model that has seen calls and may make none. */
-export const WORDS_GRAMMAR = String.raw`start: WORDS
-WORDS: /\s*([^<\s](?s:.*))?/ & ~/(?s:.*)<\/?tool_(?s:.*)/
-`;
 // With one way to space and spell JSON, no argument can contain CLOSE, and no key can pass for another.
 const SPELLING = {
   whitespace_flexible: false,
@@ -24,9 +20,10 @@ function jsonRule(schema, strict, title = "") {
   return `%json ${spaced({ ...enforceable(schema, strict), ...(title && { title }), "x-guidance": options })}`;
 }
 
-/** A function takes only the arguments that it names, unless its schema says otherwise. */
+/** A function takes only the arguments that it names, unless its schema says otherwise, or is that of any object. */
 function argumentsOf({ parameters }) {
   const schema = { type: "object", ...parameters };
+  if (parameters && "type" in parameters && !("properties" in parameters)) return schema;
   const { properties = {}, required = [] } = schema;
   const closable =
     isObject(properties) && Array.isArray(required) && required.every((name) => Object.hasOwn(properties, name));

@@ -1,6 +1,6 @@
 // From an app's messages and tools to a phone's request, and the way to read its reply.
 import { checkStop, demand } from "../limits.js";
-import { jsonGrammar, toolGrammar, WORDS_GRAMMAR } from "./grammars.js";
+import { jsonGrammar, toolGrammar } from "./grammars.js";
 import { isObject } from "./json.js";
 
 const isString = (value) => typeof value === "string";
@@ -81,8 +81,6 @@ export function requestOf(chat, text, blocks) {
   } else if (schema) {
     grammar = jsonGrammar(schema);
   } else if (tools.length > 0 || showsCalls) {
-    const free = !(decoding?.grammar || decoding?.minTokens || decoding?.ignoreEos);
-    if (showsCalls && free && text.takesGrammars) grammar = WORDS_GRAMMAR;
     reading = { textMayLead: true, mayCall: false, stop: [] };
   }
   if (grammar) decoding = { ...decoding, grammar };

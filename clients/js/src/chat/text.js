@@ -18,7 +18,6 @@ export class ModelText {
   constructor(rules) {
     this.controls = rules.controls;
     this.stopStrings = rules.stop_strings;
-    this.takesGrammars = rules.takes_grammars;
     this.#rules = rules;
     this.#markers = new Markers(rules.markers ?? []);
     const [plain, withTools] = [rules.template, rules.template_with_tools].map((text) => text && new Template(text));

@@ -16,7 +16,7 @@ from draftcell.models.tools import Delta
 
 ECHOED = (
     *("instructions", "previous_response_id", "max_output_tokens", "temperature", "top_p", "text"),
-    *("tools", "tool_choice", "parallel_tool_calls", "store", "metadata"),
+    *("tool_choice", "parallel_tool_calls", "store", "metadata"),
 )
 
 Step = tuple[str, Json]  # an event's type after "response.", and its fields
@@ -37,6 +37,7 @@ class Response(Answer):
             "object": "response",
             "created_at": self._created,
             "model": source.model,
+            "tools": msgspec.to_builtins(body.tools or ()),
             "service_tier": body.tier,
             "status": "in_progress",
             "error": None,
@@ -58,6 +59,19 @@ class Response(Answer):
         self._head |= {"status": "failed", "error": {"code": "server_error", "message": str(error)}}
         said = self._event("error", {**error.body["error"], **error.body})
         return said + self._event("response.failed", {"response": self._head})
+
+    def keep(self) -> None:
+        """A call that was broken off is left out, since no prompt could show it."""
+        if self._conversation is None:
+            return
+        items = self._output[:-1] if self._open else self._output
+        if self._open and self._open[0].call is None:
+            items.append(self._output[-1] | {"content": [_part("".join(piece.text for piece in self._open))]})
+        turns = msgspec.convert(items, list[Turn])
+        self._conversation.keep(str(self._head["id"]), self._history + turns)
+        for turn in turns:
+            self._conversation.keep(turn.id, [turn])
+        self._conversation = None
 
     def _event(self, kind: str, fields: Json) -> bytes:
         return event(fields | {"type": kind, "sequence_number": next(self._numbers)}, kind)
@@ -117,11 +131,7 @@ class Response(Answer):
             "output_tokens_details": {"reasoning_tokens": 0},
             "total_tokens": prompt + reply,
         }
-        if self._conversation is not None:
-            turns = msgspec.convert(self._output, list[Turn])
-            self._conversation.keep(str(self._head["id"]), self._history + turns)
-            for turn in turns:
-                self._conversation.keep(turn.id, [turn])
+        self.keep()
         yield status, {"response": self._head}
 
     def _item(self) -> Json:

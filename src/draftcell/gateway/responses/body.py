@@ -49,7 +49,7 @@ class ResponseBody(Common, kw_only=True):
     previous_response_id: str | None = None
     max_output_tokens: int | None = None
     text: TextOptions = field(default_factory=TextOptions)
-    tools: tuple[FlatTool, ...] = ()
+    tools: tuple[FlatTool, ...] | None = None
     tool_choice: Literal["none", "auto", "required"] | FlatTool = "auto"
     parallel_tool_calls: bool = True
     store: bool = True
@@ -80,7 +80,7 @@ class ResponseBody(Common, kw_only=True):
             messages=messages,
             max_tokens=self.max_output_tokens,
             response_format=ResponseFormat(shape.type, None if shape.schema is None else NamedSchema(shape.schema)),
-            tools=tuple(tool.nested() for tool in self.tools),
+            given_tools=None if self.tools is None else tuple(tool.nested() for tool in self.tools),
             tool_choice=choice.nested() if isinstance(choice, FlatTool) else choice,
             parallel_tool_calls=self.parallel_tool_calls,
         )

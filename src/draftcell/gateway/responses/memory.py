@@ -15,9 +15,9 @@ import msgspec
 
 from draftcell.client import Client, ClientError, DeniedError
 from draftcell.client.api import NOTHING_KEPT
-from draftcell.gateway.errors import ApiError
+from draftcell.gateway.errors import ApiError, from_client
 from draftcell.gateway.responses.items import Turn
-from draftcell.protocol.phone import Kept
+from draftcell.protocol.phone import REVOKED, Kept
 
 KEPT_S = 900.0  # or less, if the cell keeps a reply for less
 ENQUIRE_EVERY_S = 10.0
@@ -77,6 +77,11 @@ class Conversation:
         self.origins: set[Origin] = set()
         self._memory = memory
         self._recalled: dict[tuple[str, str], Entry] = {}
+        self._answers: dict[Client, Kept] = {}
+
+    @property
+    def phones(self) -> set[Client]:
+        return {phone for phone, _ in self.origins}
 
     def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
         """With their size in bytes. They may go nowhere before `confirm` has returned."""
@@ -86,11 +91,19 @@ class Conversation:
         self.origins |= entry.origins
         return _turns.decode(entry.data), len(entry.data)
 
-    async def confirm(self) -> None:
-        answers: dict[Client, Kept] = {}
-        await _enquire({phone for phone, _ in self.origins}, answers)
+    async def confirm_for(self, phone: Client) -> tuple[bytes, ...] | None:
+        """Call once that phone is about to ask. The cell checks for it, given these erasures in the request."""
+        await self.confirm(self.phones - {phone})
+        return self._answers.get(phone, NOTHING_KEPT).erasures if self._recalled else None
+
+    async def confirm(self, phones: set[Client]) -> None:
+        """No `ClientError` gets out, since the pool would blame the phone that is asking."""
+        try:
+            await _enquire(phones, self._answers)
+        except ClientError as error:
+            raise from_client(error) from error
         for asked, entry in self._recalled.items():
-            if not entry.lives(answers):
+            if not entry.lives(self._answers):
                 raise _not_held(*asked)
 
     def keep(self, key: str, turns: list[Turn]) -> None:
@@ -104,7 +117,9 @@ async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
     async def one(phone: Client) -> None:
         try:
             answers[phone] = await phone.forget_erased()
-        except DeniedError:
+        except DeniedError as error:
+            if str(error) != REVOKED:  # a new token will cure it
+                raise
             answers[phone] = NOTHING_KEPT
 
     for error in filter(None, await asyncio.gather(*map(one, phones), return_exceptions=True) if phones else ()):

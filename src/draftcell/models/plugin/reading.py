@@ -25,7 +25,7 @@ from draftcell.protocol.phone import Request
 PIECES_S = 0.001
 Count = Annotated[int, Meta(ge=0, lt=NO_LIMIT)]
 # The tokenizer's fingerprint, control tokens, stop strings and end tokens, and whether it encodes and takes grammars.
-Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool, bool]
+Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool]
 
 
 def facts(engine: Engine) -> Facts:
@@ -34,8 +34,8 @@ def facts(engine: Engine) -> Facts:
     _warm(engine)
     controls = {spelling: index(token) for spelling, token in text.controls.items()}
     ends = sorted(map(index, getattr(text, "end_tokens", ())))
-    can = bool(getattr(text, "encode", None)), bool(getattr(text, "takes_grammars", False))
-    found: Facts = msgspec.convert((text.tokenizer, controls, tuple(text.stop_strings), ends, *can), Facts)
+    encodes = bool(getattr(text, "encode", None))
+    found: Facts = msgspec.convert((text.tokenizer, controls, tuple(text.stop_strings), ends, encodes), Facts)
     return found
 
 

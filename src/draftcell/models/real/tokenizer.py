@@ -30,8 +30,6 @@ _BYTE_OF = {char: byte for byte, char in bytes_to_unicode().items()}
 class RealText:
     """Owns the mapping between a model's text and its tokens, in both directions."""
 
-    takes_grammars = True
-
     def __init__(self, files: ModelFiles) -> None:
         library = AutoTokenizer.from_pretrained(files.folder, trust_remote_code=False)
         if not isinstance(library, PreTrainedTokenizerFast):
