@@ -89,8 +89,7 @@ class InSyncSet:
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
         if site and {context.me.name, *self.preferred}.isdisjoint(site):  # likewise
-            there = [each for each in followers.values() if each.name in site and each.stage != Stage.CALLING]
-            self.preferred += [each.name for each in sorted(there, key=lambda each: each.name in self.late)[:1]]
+            self.preferred += self._answering_at(site, now)[:1]
         # An ack that skips a standby needs the reserve that is named, and the store may be unable to name another.
         named = [member.name for record in records for member in record.backers]
         spared = [each for each in starved[needed:] if each.name not in (context.candidates[0], *named)]
@@ -161,6 +160,16 @@ class InSyncSet:
         self._unsteady = [
             follower.name for follower in followers if follower.ailing and now - follower.late_at < GIVE_UP_S
         ]
+
+    def _answering_at(self, site: tuple[str, ...], now: float) -> list[str]:
+        """The fittest first. A drained one answers each call, but gets no further until it is sent sessions."""
+
+        def quiet(follower: Follower) -> bool:
+            return follower.member is None or follower.lost_at is not None or self.all_silent([follower], now)
+
+        there = [f for f in self.followers.values() if f.name in site and (f.stage != Stage.CALLING or not quiet(f))]
+        there.sort(key=lambda each: (each.name in self.late, quiet(each), each.stalled, not each.fed))
+        return [each.name for each in there]
 
     def _restarted(self, member: Member) -> bool:
         return self.followers[member.name].member not in (member, None)
