@@ -19,6 +19,7 @@ from draftcell.cell.peers import Inbound, Peers, server_of
 from draftcell.cell.reminders import Reminders
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
+from draftcell.cell.standing import Standing
 from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
 from draftcell.control.estimates.cpu import COPIED
 from draftcell.engine.lending.lender import Lender
@@ -166,6 +167,17 @@ class Node:
             logger.info("%s: draining", self.me.name)
         self.resources.draining = True
         self.resources.stopping |= stopping
+
+    @property
+    def standing(self) -> Standing:
+        return Standing(self.resources.draining, self._emptied, self._piloted)
+
+    def succeed(self, standing: Standing) -> None:
+        """Call before its first tick."""
+        if standing.draining:
+            self.drain()
+        self._emptied, self._piloted = standing.emptied, standing.piloted
+        self._place_engine(self.resources.fleet)
 
     def stop(self) -> None:
         """The disk is about to close, so nothing more is taken from peers whose links are still open."""

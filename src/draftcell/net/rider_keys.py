@@ -2,11 +2,11 @@
 
 import asyncio
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from hashlib import sha256
 from math import inf
 from time import monotonic
-from typing import Any
+from typing import Any, NamedTuple
 
 import jwt
 import msgspec
@@ -25,6 +25,22 @@ class _Set(msgspec.Struct):
     keys: list[dict[str, Any]]
 
 
+class _Keys(dict[bytes, jwt.PyJWK]):
+    """A key cannot be pickled, so another process reads the document again."""
+
+    def __init__(self, document: str | bytes, settings: RiderSettings) -> None:
+        self._source = document, settings
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return read_keys, self._source
+
+
+class KeysInUse(NamedTuple):
+    settings: RiderSettings | None
+    keys: dict[bytes, jwt.PyJWK]
+    asked_at: float
+
+
 def read_keys(document: str | bytes, settings: RiderSettings) -> dict[bytes, jwt.PyJWK]:
     """The keys of a JWKS that can check a signature, by a digest that every server agrees on.
 
@@ -36,7 +52,7 @@ def read_keys(document: str | bytes, settings: RiderSettings) -> dict[bytes, jwt
         raise UserError(f'{settings.jwks}: must be a JSON Web Key Set, like {{"keys": [...]}}: {error}') from None
     if any("d" in entry for entry in listed):
         raise UserError(f"{settings.jwks}: it holds a private key; list only the public half")
-    keys = {}
+    keys = _Keys(document, settings)
     for entry in listed:
         try:
             key = jwt.PyJWK(entry)
@@ -56,11 +72,17 @@ class RiderKeys:
         self.settings: RiderSettings | None = None
         self.keys: dict[bytes, jwt.PyJWK] = {}
         self.wanted = asyncio.Event()  # they may be out of date
+        self.on_use: Callable[[KeysInUse], object] = lambda keys: None
         self._asked_at = -inf  # when the provider was asked for these
         self._missed_at: dict[object, float] = {}  # when each key was first missed
 
     def use(self, settings: RiderSettings | None, keys: dict[bytes, jwt.PyJWK], asked_at: float) -> None:
         self.settings, self.keys, self._asked_at = settings, keys, asked_at
+        self.on_use(self.in_use)
+
+    @property
+    def in_use(self) -> KeysInUse:
+        return KeysInUse(self.settings, self.keys, self._asked_at)
 
     def named(self, key_id: object) -> Iterator[tuple[bytes, jwt.PyJWK]]:
         fitting = [(signer, key) for signer, key in self.keys.items() if key_id in (None, key.key_id) or not key.key_id]

@@ -40,7 +40,7 @@ from draftcell.server.keeper import Keeper, Obey
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Publisher, Reloader
 from draftcell.server.signals import Signals
-from draftcell.server.stopping import Stopping, ask_for_time
+from draftcell.server.stopping import Draining, Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
 
@@ -107,7 +107,7 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
         logger.info("%s: %s", launch.name, job)
         tune_interpreter()
         signals.catch(signal.SIGINT)
-        await until_stopped(node, keeper.obey, signals)
+        await until_stopped(launch.name, node, keeper.obey, signals)
 
 
 async def listen_for_peers(config: Config, accept: Acceptor, stack: contextlib.AsyncExitStack) -> None:
@@ -221,7 +221,7 @@ async def reload_and_log(name: str, obey: Obey) -> None:
         logger.error("%s: %s", name, error)
 
 
-async def until_stopped(node: Node, orders: Obey, signals: Signals) -> None:
+async def until_stopped(name: str, node: Draining, orders: Obey, signals: Signals) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     stopping: Stopping | None = None
@@ -237,7 +237,7 @@ async def until_stopped(node: Node, orders: Obey, signals: Signals) -> None:
     async def obey() -> None:
         while number := await signals.get():
             if number == signal.SIGHUP:
-                watches.append(loop.create_task(reload_and_log(node.me.name, orders)))
+                watches.append(loop.create_task(reload_and_log(name, orders)))
             else:
                 drain() if number == signal.SIGTERM else stop.set()
 
@@ -250,4 +250,4 @@ async def until_stopped(node: Node, orders: Obey, signals: Signals) -> None:
         await asyncio.sleep(0.05)
     for watch in watches:
         watch.cancel()
-    logger.info("%s: stopped", node.me.name)
+    logger.info("%s: stopped", name)

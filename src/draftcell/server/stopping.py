@@ -3,8 +3,7 @@
 import os
 import socket
 from contextlib import suppress
-
-from draftcell.cell.node import Node
+from typing import Protocol
 
 DRAIN_WITHIN_S = 23.0  # of the 25 s that a stop may take; the rest is for closing the folder and exiting
 LAST_CALL_S = 8.0  # before the deadline, which is kept for the handover itself
@@ -12,10 +11,20 @@ RUN_OUT_WITHIN_S = 900.0  # and then a cell moves whatever that costs, as riders
 SERVICE_MANAGER_S = 45.0
 
 
+class Draining(Protocol):
+    """A node, or all of a server's workers."""
+
+    def drain(self, stopping: bool = False) -> None: ...
+
+    def drained(self) -> bool: ...
+
+    def running_out(self) -> bool: ...
+
+
 class Stopping:
     """Owns the deadline. The last call's time stands still while a handover would break the 2 s."""
 
-    def __init__(self, node: Node, now: float) -> None:
+    def __init__(self, node: Draining, now: float) -> None:
         self._node = node
         self._began_at = now
         self._left_s = LAST_CALL_S

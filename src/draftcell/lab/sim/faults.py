@@ -22,7 +22,7 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.world import Process
-from draftcell.server.hub.parent import HUNG_S
+from draftcell.server.hub.crew import HUNG_S
 from draftcell.server.stopping import Stopping
 from draftcell.settings import Fleet, ServerSettings
 

@@ -2,17 +2,19 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager
+from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING, cast
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.client_proto import ResponseHandler
 from aiohttp.typedefs import Handler
 
 from draftcell.errors import UserError
 from draftcell.protocol.admin import Concern, Erased, ServerStatus
 from draftcell.server.admin import CELL
+from draftcell.server.hub.crew import STARTING
 from draftcell.server.hub.life import Life
 from draftcell.server.hub.metrics import joined_metrics
 
@@ -28,13 +30,19 @@ NO_ANSWER = "one of its workers does not answer, so try again\n"
 statuses = msgspec.json.Decoder(ServerStatus)
 
 
+class ToWorker(aiohttp.BaseConnector):
+    def __init__(self, life: Life) -> None:
+        super().__init__()
+        self._life = life
+
+    async def _create_connection(self, *request: object, **options: object) -> ResponseHandler:
+        return (await self._loop.create_unix_connection(self._factory, sock=self._life.dial()))[1]
+
+
 class ParentAdmin:
     def __init__(self, parent: "Parent") -> None:
         self._parent = parent
-
-    async def connected(self, app: web.Application) -> AsyncIterator[None]:
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as self._http:
-            yield
+        self._crew = parent.crew
 
     async def status(self, request: web.Request) -> web.Response:
         return self._joined_status(await self._read(request))
@@ -50,10 +58,7 @@ class ParentAdmin:
         return answer
 
     async def command(self, request: web.Request) -> web.Response:
-        answers = await self._change(request)
-        if request.path == "/drain" and _worst(answers).status == web.HTTPOk.status_code:
-            self._parent.draining = request.method == "POST"
-        return self._joined_status(answers)
+        return self._joined_status(await self._change(request))
 
     async def erase(self, request: web.Request) -> web.Response:
         answers = await self._change(request)
@@ -90,8 +95,7 @@ class ParentAdmin:
             return ours
 
     def _answering(self) -> list[Life]:
-        ready = [life for life in self._parent.lives if life.admin_port]
-        if not ready:
+        if not (ready := self._crew.ready()):
             raise web.HTTPServiceUnavailable(text=NO_ANSWER)
         return [life for life in ready if life.silent_s < SILENT_S] or ready
 
@@ -100,7 +104,7 @@ class ParentAdmin:
             cell = int(request.match_info.get("cell") or request.query.get("cell", ""))
         except ValueError:
             return self._answering()[0]
-        if not (life := self._parent.lives[self._parent.workers.of(cell)]).admin_port:
+        if not (life := self._crew.lives[self._parent.workers.of(cell)]).ready:
             raise web.HTTPServiceUnavailable(text=NO_ANSWER)
         return life
 
@@ -115,20 +119,24 @@ class ParentAdmin:
 
     async def _change(self, request: web.Request) -> dict[int, web.Response]:
         await request.read()
-        lives = await self._parent.whole()
-        return dict(enumerate(await asyncio.gather(*(self._ask(life, request) for life in lives))))
+        if not await self._crew.muster():
+            raise UserError(STARTING)
+        return dict(enumerate(await asyncio.gather(*(self._ask(life, request) for life in self._crew.lives))))
 
     async def _ask(self, life: Life, request: web.Request) -> web.Response:
         async with self._call(life, request, await request.read()) as theirs:
             return web.Response(status=theirs.status, body=await theirs.read(), headers=_headers(theirs))
 
-    def _call(
-        self, life: Life, request: web.Request, body: bytes
-    ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+    @asynccontextmanager
+    async def _call(self, life: Life, request: web.Request, body: bytes) -> AsyncIterator[aiohttp.ClientResponse]:
         headers = {name: request.headers[name] for name in PASSED_ON if name in request.headers}
-        url = f"http://127.0.0.1:{life.admin_port}{request.rel_url.raw_path_qs}"
+        url = f"http://localhost{request.rel_url.raw_path_qs}"
         method = "GET" if request.method == "HEAD" else request.method
-        return self._http.request(method, url, headers=headers, data=body or None, allow_redirects=False)
+        async with (
+            aiohttp.ClientSession(connector=ToWorker(life), timeout=aiohttp.ClientTimeout()) as http,
+            http.request(method, url, headers=headers, data=body or None, allow_redirects=False) as answer,
+        ):
+            yield answer
 
     def _joined_status(self, answers: dict[int, web.Response]) -> web.Response:
         if (answer := _worst(answers)).status == web.HTTPOk.status_code:
@@ -139,8 +147,8 @@ class ParentAdmin:
     def _join(self, parts: dict[int, ServerStatus]) -> ServerStatus:
         parent, each = self._parent, list(parts.values())
         found = [concern for part in each for concern in part.concerns] + list(parent.keeper.concerns())
-        for life in parent.lives:
-            if life.number not in parts and not parent.ending:
+        for life in self._crew.lives:
+            if life.number not in parts:
                 found.append(Concern("stalls", f"worker {life.number} does not answer, so its cells are not shown"))
         concerns = sorted(dict.fromkeys(found), key=lambda concern: concern.rank)
         return msgspec.structs.replace(
@@ -151,7 +159,7 @@ class ParentAdmin:
             cells=sorted((cell for part in each for cell in part.cells), key=lambda cell: cell.cell),
             concerns=concerns,
             # A worker that has not answered may still be needed, so a drain must not pass for finished.
-            helping=any(part.helping for part in each) or len(parts) < len(parent.lives),
+            helping=any(part.helping for part in each) or len(parts) < len(self._crew.lives),
         )
 
 
@@ -179,7 +187,6 @@ async def _failures(request: web.Request, handler: Handler) -> web.StreamRespons
 
 def parent_app(parent: "Parent") -> web.Application:
     admin, app = ParentAdmin(parent), web.Application(middlewares=[_failures])
-    app.cleanup_ctx.append(admin.connected)
     app.add_routes(
         [
             web.get("/health", admin.health),

@@ -2,12 +2,15 @@
 
 from dataclasses import dataclass
 
+from draftcell.cell.standing import Standing
+from draftcell.net.rider_keys import KeysInUse
 from draftcell.protocol.phone import File
 from draftcell.protocol.workers import Workers
 from draftcell.records.lineage import Lineage
 from draftcell.records.store import Identity
 from draftcell.server.config import Launch
-from draftcell.settings import Fleet, ModelSettings
+from draftcell.server.hub.accepted import AcceptedFiles
+from draftcell.settings import Fleet
 from draftcell.verifier.messages import Terms
 from draftcell.verifier.shared import Facts
 
@@ -16,7 +19,9 @@ from draftcell.verifier.shared import Facts
 class Brief:
     launch: Launch
     fleet: Fleet  # the one in force, since the file may have been edited and not reloaded
-    model: ModelSettings  # as the parent loaded it
+    first: Fleet  # at the server's start, for all that only a restart changes
+    accepted: AcceptedFiles
+    rider_keys: KeysInUse
     workers: Workers
     number: int
     offset_s: float  # of the parent's clock
@@ -26,4 +31,4 @@ class Brief:
     expected: Identity
     erasures: bytes
     files: dict[str, File]
-    draining: bool
+    standing: Standing

@@ -6,10 +6,13 @@ import subprocess
 import sys
 from contextlib import ExitStack
 from operator import attrgetter
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from draftcell.cell.standing import Standing
+from draftcell.errors import UserError
+from draftcell.net.rider_keys import KeysInUse
 from draftcell.protocol.phone import File, Request
 from draftcell.server.front.wire import encode
 from draftcell.server.hub import WORKER
@@ -35,12 +38,14 @@ class Life:
         self.channel = Channel(calls := Calls(parent, self))
         self.peers = HeldLinks(self.channel)
         self.started = False  # it has a node, which other servers may call
-        self.admin_port = 0  # until it takes phones
+        self.ready = False  # it takes phones and an operator's calls
+        self.briefed = self.outdated = False
+        self.standing = Standing()
+        self.drained = self.running_out = False  # once the server is stopping
         self.silent_s = 0.0  # while the parent itself was running
         self._parent = parent
         self._questions = Channel(calls)
-        self._joined = False
-        self._sockets, theirs = zip(*(socket.socketpair() for _ in range(3 + 2 * fronts)), strict=True)
+        self._sockets, theirs = zip(*(socket.socketpair() for _ in range(4 + 2 * fronts)), strict=True)
         with ExitStack() as passed:
             files = [passed.enter_context(each).fileno() for each in theirs]
             command = *PROGRAM, *map(str, (number, *files))
@@ -52,25 +57,44 @@ class Life:
         await self._questions.open(self._sockets[1])
         tell = self.channel.tell
         parent.owner.join(self.number, lambda done: tell("verified", encode(done)), lambda at: tell("invite", at))
-        self._joined, brief = True, parent.brief(self.number)
+        self.briefed, brief = True, parent.brief(self.number, self.standing)
         await self.channel.ask("start", brief)
         self.started = True
         self.channel.tell("erased", parent.erasures.known[len(brief.erasures) :])
 
     async def open(self, desks: list[socket.socket]) -> None:
-        port = await self.channel.ask("open")
-        for desk, down, up in zip(desks, self._sockets[3::2], self._sockets[4::2], strict=True):
+        await self.channel.ask("open")
+        for desk, down, up in zip(desks, self._sockets[4::2], self._sockets[5::2], strict=True):
             with down, up:
                 socket.send_fds(desk, [bytes([self.number])], [down.fileno(), up.fileno()])
-        self.admin_port = port
+        if self._parent.published:
+            self.channel.tell("published", self._parent.fronts[0].files)
+        self.ready = True
+
+    def dial(self) -> socket.socket:
+        """A connection for an operator's call. A worker has no port, so nobody else can make one."""
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            self._sockets[3].setblocking(False)
+            socket.send_fds(self._sockets[3], [b"\0"], [theirs.fileno()])
+            return ours.dup()
+
+    async def ask_unless_ended(self, name: str, *arguments: object) -> Any:
+        """For a change that the next life is told of at its start."""
+        try:
+            return await self.channel.ask(name, *arguments)
+        except UserError:
+            if self.channel.closed.is_set():
+                return None
+            raise
 
     async def bury(self) -> None:
         """Return once it and its writer have gone, so that neither can touch a file that the next worker has opened."""
-        self.started, self.admin_port = False, 0
+        self.started = self.ready = self.drained = False
         self.process.kill()
         self.peers.close()
         await self.channel.closed.wait()
-        if self._joined:
+        if self.briefed:
             self._parent.owner.leave(self.number)
         (life := self._sockets[2]).setblocking(False)
         await asyncio.get_running_loop().sock_recv(life, 1)
@@ -92,6 +116,15 @@ class Calls:
     def demand(self, demand: Demand) -> None:
         self._life.silent_s = 0.0
         self._life.channel.tell("adopt", self._parent.owner.terms(self._life.number, demand))
+
+    def stands(self, standing: Standing) -> None:
+        self._life.standing = standing
+
+    def draining(self, drained: bool, running_out: bool) -> None:
+        self._life.drained, self._life.running_out = drained, running_out
+
+    def has_keys(self, keys: KeysInUse) -> None:
+        self._parent.take_keys(keys)
 
     def peer_send(self, number: int, data: bytes) -> None:
         if (link := self._life.peers.links.get(number)) is not None:

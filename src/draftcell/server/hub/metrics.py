@@ -53,8 +53,10 @@ async def joined_metrics(texts: dict[int, str], parent: "Parent") -> bytes:
             joined.add(family, {"front": str(number)})
     for family in (
         *ProcessCollector(registry=None).collect(),
-        GaugeMetricFamily("draftcell_workers_missing", "Workers that gave no answer.", len(parent.lives) - len(texts)),
-        CounterMetricFamily("draftcell_workers_replaced", "Workers that ended or hung.", parent.replaced),
+        GaugeMetricFamily(
+            "draftcell_workers_missing", "Workers that gave no answer.", len(parent.crew.lives) - len(texts)
+        ),
+        CounterMetricFamily("draftcell_workers_replaced", "Workers that ended or hung.", parent.crew.replaced),
     ):
         joined.add(family, {})
     return generate_latest(joined)

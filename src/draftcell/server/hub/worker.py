@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import select
-import signal
 import socket
 import sys
 from collections.abc import Callable
@@ -13,9 +12,12 @@ from typing import cast
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
 from draftcell.cell.node import Node
 from draftcell.disk.folder import DataFolder, FolderPart
+from draftcell.editions.denials import Denials
 from draftcell.models.base import RequestReader, Verified
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.process import crash
@@ -38,7 +40,6 @@ from draftcell.server.hub.peer_links import PassedLink
 from draftcell.server.hub.reader import ParentReader
 from draftcell.server.keeper import Obey
 from draftcell.server.reload import Reloader
-from draftcell.server.signals import Signals
 from draftcell.settings import Fleet, ModelSettings
 from draftcell.streams import finish_log
 from draftcell.verifier.messages import Demand, Slice, Terms
@@ -87,22 +88,25 @@ class Worker:
     def __init__(self, stack: contextlib.AsyncExitStack, sockets: tuple[socket.socket, ...]) -> None:
         self.channel = Channel(self)
         self._stack = stack
-        self._link, self._waiting, self._life, *rest = sockets
+        self._link, self._waiting, self._life, self._desk, *rest = sockets
         self._clock = Wheel(process.CLOCK_SLOT_S)
         self._fronts = [FrontEnd(self._clock, *pair) for pair in zip(rest[::2], rest[1::2], strict=True)]
         self._peers: dict[int, Receiver] = {}
-        self._signals = Signals()
         self._obey: Obey = partial(self.channel.ask, "obey")
-        self._opened = asyncio.Event()
+        self._opening: set[asyncio.Task[object]] = set()
+        self.stopped = asyncio.Event()
 
     def start(self, brief: Brief) -> None:
         launch, fleet, clock, stack = brief.launch, brief.fleet, self._clock, self._stack
         clock.offset_s = brief.offset_s
-        self._config = config = Config(launch, fleet, Security(fleet))
-        config.model = brief.model
+        with brief.accepted.named_by(fleet) as held:
+            self._config = config = Config(launch, replace(brief.first, riders=None), Security(held))
+            store = open_store(held.records, config.number)
+        config.fleet, riders = fleet, config.security.credentials.riders
+        riders.use(*brief.rider_keys)
+        riders.on_use = partial(self.channel.tell, "has_keys")
         self._parent = parent = FromWorker(self.channel, brief, self._fronts)
-        self._verifier = SharedVerifier(parent, self._reader(brief.model), brief.facts, brief.terms, clock)
-        store = open_store(fleet.records, config.number)
+        self._verifier = SharedVerifier(parent, self._reader(config.model), brief.facts, brief.terms, clock)
         binding = Binding(store, fleet, launch.data)
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
@@ -111,11 +115,11 @@ class Worker:
         holdings = process.Holdings(self._verifier, store, binding, records, disk, parent)
         self._node = process.start_node(config, clock, holdings, stack, None, (brief.workers, brief.number))
         self._reloader = process.follow_files(config, self._node, store, parent, stack)
-        if brief.draining:
-            self._node.drain()
+        self._node.succeed(brief.standing)
+        self._report()
 
-    async def open(self) -> int:
-        """Take phones, and return the port on loopback to which the parent passes an operator's calls."""
+    async def open(self) -> None:
+        """Take phones, and the operator's calls that the parent passes on."""
         node = self._node
         await process.until_placed(node)
         attach(self._fronts, node.accept_phone, node.resources.loop, self._clock)
@@ -124,26 +128,30 @@ class Worker:
             self._stack.callback(front.detach)
         self._clock.run_timer = partial(self._run_timer, self._clock.run_timer)
         app = admin_app(node, self._config.security.credentials, self._obey, NO_FRONT)
+        app.middlewares.append(self._reporting)
         await (runner := web.AppRunner(app, access_log=None, shutdown_timeout=0.5)).setup()
         self._stack.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        asyncio.get_running_loop().add_reader(self._desk, self._take_call, cast("web.Server", runner.server))
         process.tune_interpreter()
-        self._opened.set()
-        return cast("int", runner.addresses[0][1])
-
-    async def until_stopped(self) -> None:
-        await self._opened.wait()
-        await process.until_stopped(self._node, self._obey, self._signals)
 
     def published(self, files: dict[str, File]) -> None:
         self._parent.files = files
         self._reloader.open_directory()
 
-    def signalled(self, number: signal.Signals) -> None:
-        self._signals.put_nowait(number)
+    def drain(self, stopping: bool) -> None:
+        self._node.drain(stopping)
+        self.channel.tell("draining", self._node.drained(), self._node.running_out())
+
+    def stop(self) -> None:
+        self.stopped.set()
 
     async def reload(self, fleet: Fleet) -> str:
-        return await self._reloader.reload(fleet)
+        later = await self._reloader.reload(fleet)
+        self._report()
+        return later
+
+    async def deny(self, denials: Denials) -> None:
+        await self._reloader.deny(denials)
 
     def status(self) -> ServerStatus:
         return self._node.status()
@@ -174,6 +182,23 @@ class Worker:
         if (receiver := self._peers.pop(number, None)) is not None:
             receiver.closed(reason)
 
+    def _take_call(self, server: web.Server) -> None:
+        for file in socket.recv_fds(self._desk, 1, 1)[1]:
+            os.set_inheritable(file, False)
+            opening = asyncio.get_running_loop().connect_accepted_socket(server, socket.socket(fileno=file))
+            self._opening.add(task := asyncio.create_task(opening))
+            task.add_done_callback(self._opening.discard)
+
+    def _report(self) -> None:
+        self.channel.tell("stands", self._node.standing)
+
+    @web.middleware
+    async def _reporting(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            return await handler(request)
+        finally:
+            self._report()
+
     def _reader(self, model: ModelSettings) -> RequestReader:
         if model.name == STAND_IN:  # which has nothing to load
             return load_verifier(model, self._clock)
@@ -201,7 +226,7 @@ async def run(*sockets: socket.socket) -> None:
         await worker.channel.open(sockets[0].dup())
         orphaned = asyncio.create_task(worker.channel.closed.wait())
         orphaned.add_done_callback(lambda _: _end())
-        await worker.until_stopped()
+        await worker.stopped.wait()
     _end()
 
 
