@@ -29,6 +29,7 @@ class Concern(Struct, frozen=True):
     about: str = ""  # the other server that it names, if there is just one
     outage: bool = False  # this and the rank follow from the cause, and are here for readers of the JSON
     rank: int = 0
+    undone: bool = False  # a reload should have put it right, so `draftcell reload` has not done its job
 
     def __post_init__(self) -> None:
         if self.cause in CAUSES:
@@ -90,6 +91,7 @@ class Erased(Struct):
 
     sessions: int  # in the cells that it led
     recorded: bool  # it has seen the erasure in the record store
+    edition: str = ""  # of its settings, which may list servers that the caller's lack
 
 
 class StoredSession(Struct):

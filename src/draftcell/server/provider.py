@@ -63,7 +63,7 @@ class Provider:
         """Returns what puts these settings in use. An outage stops only a reload that names a new provider."""
         keys, before = {}, self._keys.settings
         if settings and settings.is_url and settings == before and not self._untried:
-            await self._refresh()  # so that a withdrawn key is gone when the reload returns
+            await self._refresh_and_note()  # so that a withdrawn key is gone when the reload returns
             return self._keys.wanted.set
         if settings and not (keys := read_keys(await _fetch(settings), settings)):
             raise UserError(f"{settings.jwks}: {NO_KEY}")
@@ -71,7 +71,7 @@ class Provider:
         def use() -> None:
             self._keys.use(settings, keys, -inf)
             self._keys.wanted.set()
-            self._untried = False
+            self._untried, self._problem = False, ""
 
         return use
 
@@ -89,13 +89,16 @@ class Provider:
     async def follow(self) -> None:
         while True:
             self._keys.wanted.clear()
-            before, self._problem = self._problem, await self._refresh()
-            if self._problem != before:
-                logger.warning("%s: %s", self._name, self._problem or "has the identity provider's keys again")
+            await self._refresh_and_note()
             await asyncio.sleep(LEAST_GAP_S)
             with suppress(TimeoutError):
                 async with asyncio.timeout(AFTER_A_FAILURE_S if self._problem else EVERY_S):
                     await self._keys.wanted.wait()
+
+    async def _refresh_and_note(self) -> None:
+        if (problem := await self._refresh()) != self._problem:
+            logger.warning("%s: %s", self._name, problem or "has the identity provider's keys again")
+        self._problem = problem
 
     async def _refresh(self) -> str:
         """Returns what is wrong. A sound answer is obeyed even if it has no key, as after an urgent withdrawal."""
@@ -121,7 +124,7 @@ class Provider:
 
     def concerns(self) -> Iterator[Concern]:
         if self._problem:
-            yield Concern("secrets", self._problem)
+            yield Concern("secrets", self._problem, undone=True)
 
 
 async def _fetch(settings: RiderSettings) -> str:
