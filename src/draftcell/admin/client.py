@@ -5,7 +5,7 @@ import secrets
 from collections.abc import AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from http import HTTPStatus
-from typing import Self
+from typing import Self, TypeVar
 from urllib.parse import urlencode
 
 import aiohttp
@@ -24,6 +24,8 @@ SESSIONS_WITHIN_S = 60.0
 SHOWN_CHARS = 300
 AT_ONCE = 32  # calls. The time of each starts with its turn, so a small core makes a command slow, and not wrong.
 CERT_HAS_EXPIRED, NO_CHECK_TIME = 10, 0x200000  # OpenSSL's X509_V_ERR and X509_V_FLAG, which `ssl` does not name
+
+T = TypeVar("T")
 
 _stored_decoder = msgspec.json.Decoder(StoredSession)
 
@@ -107,6 +109,10 @@ class AdminClient:
         """Every command is answered with the status that follows it."""
         async with self.request(method, server, path, within_s, body or None) as response:
             return msgspec.json.decode(await response.read(), type=ServerStatus)
+
+    async def get(self, server: ServerSettings, path: str, kind: type[T], within_s: float = COMMAND_WITHIN_S) -> T:
+        async with self.request("GET", server, path, within_s) as response:
+            return msgspec.json.decode(await response.read(), type=kind)
 
     async def statuses(
         self, servers: Iterable[ServerSettings], within_s: float = STATUS_WITHIN_S

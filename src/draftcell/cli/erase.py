@@ -12,12 +12,13 @@ import msgspec
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
+from draftcell.editions.edition import Edition, FleetFile
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
 from draftcell.records.client import opened
-from draftcell.records.store import ANSWER_WITHIN_S, StoreError
+from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
 from draftcell.sessions.erasures import owner, writes
-from draftcell.settings import Fleet, ServerSettings
+from draftcell.settings import Fleet, ServerSettings, edition_number
 
 RETRY_S = 0.5
 
@@ -46,17 +47,24 @@ def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEE
     if id is not None and not re.match(ERASURE_ID, id):
         raise UserError("--id: give the 16 characters that the unfinished run printed")
     settings, erasure = current_fleet(fleet), Erasure(phone, id or f"{secrets.randbits(63):016x}")
-    sys.exit(asyncio.run(_erase(settings, erasure, time.monotonic() + timeout_s)))
+    sys.exit(asyncio.run(_erase(FleetFile(fleet), settings, erasure, time.monotonic() + timeout_s)))
 
 
-async def _erase(fleet: Fleet, erasure: Erasure, deadline: float) -> int:
+async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: float) -> int:
     answers: dict[str, Erased] = {}
     failures: dict[str, AdminError] = {}
+    servers, editions = {each.name: each for each in fleet.servers}, {fleet.edition}
 
     async def tell(server: ServerSettings) -> None:
         try:
             async with admin.request("POST", server, "/erase", ERASE_WITHIN_S + 2, body) as response:
-                answers[server.name] = msgspec.json.decode(await response.read(), type=Erased)
+                answer = msgspec.json.decode(await response.read(), type=Erased)
+            if answer.edition not in editions:  # with the store out of reach, this machine's file may be old
+                theirs = file.fleet(await admin.get(server, "/settings", Edition))
+                if edition_number(theirs.edition) >= edition_number(fleet.edition):
+                    servers.update({each.name: each for each in theirs.servers})
+                editions.add(answer.edition)
+            answers[server.name] = answer
         except AdminError as error:
             failures[server.name] = error
 
@@ -65,15 +73,17 @@ async def _erase(fleet: Fleet, erasure: Erasure, deadline: float) -> int:
         print(f"erasure {erasure.id}", flush=True)
         while True:
             unrecorded = unrecorded and await _record(fleet, owner(erasure.phone) + bytes.fromhex(erasure.id))
-            await asyncio.gather(*(tell(each) for each in fleet.servers if unrecorded or each.name not in answers))
+            await asyncio.gather(*(tell(each) for name, each in servers.items() if unrecorded or name not in answers))
+            while added := [each for name, each in servers.items() if name not in answers and name not in failures]:
+                await asyncio.gather(*map(tell, added))
             if any(answer.recorded for answer in answers.values()):  # this machine need not reach the store itself
                 unrecorded = ""
-            left = [failures[server.name] for server in fleet.servers if server.name not in answers]
+            left = [failures[name] for name in servers if name not in answers]
             if not (unrecorded or left) or time.monotonic() > deadline:
                 break
             await asyncio.sleep(RETRY_S)
     sessions = sum(answer.sessions for answer in answers.values())
-    print(f"sessions erased: {sessions}; servers: {len(answers)} of {len(fleet.servers)}", flush=True)
+    print(f"sessions erased: {sessions}; servers: {len(answers)} of {len(servers)}", flush=True)
     return _verdict(erasure, unrecorded, left)
 
 
@@ -81,6 +91,8 @@ async def _record(fleet: Fleet, packed: bytes) -> str:
     """Why the record store lacks the erasure, if it may."""
     try:
         async with opened(fleet.records) as store, asyncio.timeout(2 * ANSWER_WITHIN_S):
+            if not await store.read(LINEAGE):
+                return "no server has used it"
             while write := next(writes([packed[0]], await store.read_erasures([packed[0]]), packed), None):
                 if not await store.write_erasures(write):  # another erasure came first
                     await asyncio.sleep(random.uniform(0, RETRY_S / 5))

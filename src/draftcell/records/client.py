@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeVar
 from draftcell.errors import UserError
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.records.binding import Binding
+from draftcell.records.identity import CheckedStore
 from draftcell.records.pacing import Lane
 from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
 from draftcell.settings import RecordSettings
@@ -141,7 +142,7 @@ def open_store(settings: RecordSettings, number: int = 0) -> Store:
 
 @asynccontextmanager
 async def opened(settings: RecordSettings) -> AsyncIterator[Store]:
-    store = open_store(settings)
+    store = CheckedStore(open_store(settings))
     try:
         yield store
     finally:

@@ -122,9 +122,9 @@ class EtcdStore(Store):
         readings = [_reading(reply, at)._replace(erasure_sums=sums) for at in range(1, len(reads) - 1)]
         return readings + (await self.look_at(rest, expected) if rest else [])
 
-    async def mark(self, cell: int) -> object:
+    async def mark(self, cell: int, expected: Identity | None = None) -> object:
         reads = [*self._reads(), {"request_range": {"key": self._key(cell), "keys_only": True}}]
-        return _reading((await self._call({"success": reads}, None))[0])
+        return _reading((await self._call({"success": reads}, expected))[0])
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """The write is tied to the revision that held `old`, so of all its tries one at most can ever land."""

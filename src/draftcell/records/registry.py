@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from draftcell import __version__
 from draftcell.errors import UserError
+from draftcell.records.identity import describe, identify
 from draftcell.records.lineage import FENCE, Lineage, Stamp, decoded
 from draftcell.records.store import LINEAGE, SERVERS, Identity, Store, StoreError
 from draftcell.settings import Fleet
@@ -27,7 +28,7 @@ class Registry:
 
     async def join(self, stamp: Stamp | None, patient: bool) -> tuple[Lineage, Identity]:
         """For a server with this stamp on its data folder. Fills in a lineage that the store lacks."""
-        found, most_answer = await self._look(patient)
+        found, most_answer = await self._look(patient, stamp)
         stored = decoded(found.lineage, Lineage)
         if stamp is None or (stored is not None and stored.replaces == stamp.lineage.fleet):
             await self._check_servers(found, stored)
@@ -70,21 +71,10 @@ class Registry:
     async def _has_cells(self, found: Identity) -> bool:
         return any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells)))
 
-    async def _look(self, patient: bool) -> tuple[Identity, bool]:
-        """The identity that the endpoints agree on, and whether most of them answer."""
-        before = None
-        while True:
-            survey = await self._store.survey(patient)
-            answers = {url: answer for url, answer in survey.items() if isinstance(answer, Identity)}
-            if not answers:
-                raise StoreError("; ".join(f"{url}: {why}" for url, why in survey.items()))
-            if len(found := set(answers.values())) == 1:
-                _check_release(decoded((identity := found.pop()).lineage, Lineage))
-                return identity, 2 * len(answers) > len(survey)
-            if answers == before:  # so no write fell between the reads
-                sides = "; ".join(f"{url} is {_describe(answer)}" for url, answer in answers.items())
-                raise UserError(f"records.etcd: these are separate clusters, and must be members of one: {sides}")
-            before = answers
+    async def _look(self, patient: bool, stamp: Stamp | None = None) -> tuple[Identity, bool]:
+        found, most_answer = await identify(self._store, patient, stamp.lineage.store if stamp else "")
+        _check_release(decoded(found.lineage, Lineage))
+        return found, most_answer
 
     async def _newer(self, found: Identity, stored: Lineage | None, stamp: Stamp) -> Lineage:
         """The store's lineage, or the folder's if this same store has been emptied or rolled back since."""
@@ -94,7 +84,7 @@ class Registry:
         if here != (held.store, stamp.place):
             ours = f"the data folder is of fleet {held.fleet}, with its records in {held.store} at {stamp.place}"
             advice = ADOPT if stored is None or stored.fleet == held.fleet else "Use an empty folder"
-            raise UserError(f"{ours}, but the fleet file names {_describe(found)}, at {here[1]}. {advice}")
+            raise UserError(f"{ours}, but the fleet file names {describe(found)}, at {here[1]}. {advice}")
         if stored is None:
             return held
         return _later(stored, held) if stored.fleet == held.fleet else await self._displace(found, stored, held)
@@ -148,8 +138,3 @@ def _later(stored: Lineage, held: Lineage) -> Lineage:
 def _after(revision: int) -> int:
     """The time of day, so that no number is used again after the store is rolled back."""
     return max(revision + 1, int(time.time()))
-
-
-def _describe(found: Identity) -> str:
-    lineage = decoded(found.lineage, Lineage)
-    return f"{found.cluster}, which holds {'no fleet' if lineage is None else f'fleet {lineage.fleet}'}"

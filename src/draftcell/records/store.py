@@ -48,9 +48,9 @@ class Store(Protocol):
 
     async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]: ...
 
-    async def mark(self, cell: int) -> object:
+    async def mark(self, cell: int, expected: Identity | None = None) -> object:
         """Something that changes whenever the value does, and may be far smaller."""
-        return await self.look(cell)
+        return await self.look(cell, expected)
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will.

@@ -41,7 +41,8 @@ class Eraser:
 
     async def erase(self, erasure: Erasure) -> Erased:
         await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id)))
-        return Erased(dict(self._counts).get(packed, 0), self._node.records.agrees(packed[0]))
+        recorded = self._node.records.agrees(packed[0])
+        return Erased(dict(self._counts).get(packed, 0), recorded, self._node.resources.fleet.edition)
 
     def _count(self, new: bytes) -> None:
         if count := self._node.copies.erased - self._total:
