@@ -189,3 +189,11 @@ async def test_a_server_that_alone_denies_the_phone_is_passed_over():
             cell.crash()
             with pytest.raises(DeniedError, match="expired"):
                 await client.prefixes()
+
+
+@pytest.mark.parametrize("field", ["stop", "prefix"])
+@in_loop
+async def test_a_request_with_a_list_is_answered_and_so_are_later_ones(field):
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
+        for request in Request("Hi", 1, 100, **{field: ["zu"]}), REQUEST:
+            assert [token async for token in client.ask(request, new=True)] == REPLY

@@ -21,6 +21,7 @@ SCRIPTS = {
     for file in (
         "acks",
         "addresses",
+        "again",
         "blackouts",
         "drafts",
         "failover",

@@ -2,6 +2,7 @@ import { Drafting } from "./drafting.js";
 import { PhoneError } from "./error.js";
 import { checkIdentity, checkRequest, checkStation } from "./limits.js";
 import { Links } from "./links.js";
+import { Places } from "./places.js";
 import { Quoter } from "./quoting.js";
 import { Reply } from "./reply.js";
 import { Session } from "./session.js";
@@ -19,8 +20,7 @@ export class Phone {
   #session = null;
   #tickets = 0;
   #enquiries = 0;
-  /** The last request that got tokens. An app's retry may still call it new. */
-  #shown = null;
+  #places = new Places();
   #timer = null;
   /** The calls of `prefixes` and `notice` that are waiting for a primary. */
   #waiting = [];
@@ -58,12 +58,21 @@ export class Phone {
 
   /** A request is new if its seed is drawn here. An app that has just drawn its own may say so. */
   ask(request, { isNew = false } = {}) {
+    return this.#begin(request, isNew === true || request?.seed === undefined);
+  }
+
+  /** For a chat's `saved`. Without its `session` and `cell`, the reply can be found only by asking again. */
+  resume(request, { session, cell, tokens }) {
+    return this.#begin(request, false, { session, cell, tokens });
+  }
+
+  #begin(request, isNew, earlier) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
     const checked = checkRequest(request);
-    if (this.#session?.chain.final.length > 0) this.#shown = this.#session.request;
-    const repeated = `${this.#shown?.seed}` === `${checked.seed}` && this.#shown.text === checked.text;
-    const voucher = new Voucher((isNew === true && !repeated) || request.seed === undefined);
-    this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter);
+    const place = this.#places.of(checked);
+    // An app's retry may still call a request new.
+    const voucher = new Voucher(isNew && !place.shown);
+    this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter, place, earlier);
     try {
       this.#session.enter(this.#hello.cell, this.#links);
       this.#tick();

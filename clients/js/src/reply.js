@@ -1,4 +1,4 @@
-/** What an app sees of a session. It fires `change` when its tokens or its draft change, and when it ends. */
+/** What an app sees of a session. It fires `change` when its place, tokens or draft change, and when it ends. */
 export class Reply extends EventTarget {
   #session;
 
@@ -12,6 +12,11 @@ export class Reply extends EventTarget {
   /** The request with its defaults. Asking it again continues the same reply. */
   get request() {
     return this.#session.request;
+  }
+
+  /** Its `session` and the `cell` that has it. Null until it is admitted. */
+  get place() {
+    return this.#session.place;
   }
 
   /** The final tokens so far. */

@@ -28,8 +28,13 @@ export class Session extends EventTarget {
   #misses = 0;
   #links;
   #cell;
-  /** The session's id and the cell that last admitted it. */
-  #admitted = null;
+  #place;
+  /** Known once it is admitted. */
+  #id = null;
+  /** How many tokens an earlier page had. It may have been shown more, until an ack with tokens has come. */
+  #hadBefore = 0;
+  #acked = false;
+  #quotable = false;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
   /** How many asks in a row have had no answer. */
@@ -42,7 +47,8 @@ export class Session extends EventTarget {
   /** When the last order came, if it asked for a draft. */
   #orderedAt = null;
 
-  constructor(request, nextTicket, voucher, drafting, quoter) {
+  /** `earlier` is what an earlier page had of the reply: its `tokens`, and its `session` and `cell` if it knew them. */
+  constructor(request, nextTicket, voucher, drafting, quoter, place, earlier) {
     super();
     this.request = request;
     this.chain = new (drafting.ranked ? Tree : Chain)(request.maxTokens);
@@ -51,6 +57,14 @@ export class Session extends EventTarget {
     this.#voucher = voucher;
     this.#drafting = drafting;
     this.#quoter = quoter;
+    this.#place = place;
+    this.#hadBefore = earlier?.tokens.length ?? 0;
+    if (earlier?.session) {
+      this.#id = place.session = earlier.session;
+      place.cell = earlier.cell;
+      this.chain.final.push(...earlier.tokens);
+    }
+    place.shown ||= this.#hadBefore > 0;
     drafting.restart(this);
   }
 
@@ -59,12 +73,21 @@ export class Session extends EventTarget {
   }
 
   get admitted() {
-    return this.#admitted !== null;
+    return this.#id !== null;
+  }
+
+  get place() {
+    return this.#id && { session: this.#id, cell: this.#place.cell };
+  }
+
+  /** The session to resume. A request that is asked again has one too, if another cell has its reply. */
+  get #resumed() {
+    return this.#id ?? (this.#place.cell === this.#cell ? null : this.#place.session);
   }
 
   /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
   get wantsSpares() {
-    return this.chain.final.length > 0 || this.#refused;
+    return this.#acked || this.#refused;
   }
 
   enter(cell, links) {
@@ -76,8 +99,8 @@ export class Session extends EventTarget {
   /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
   ask(repeats = 0) {
     this.chain.unsend();
-    const pacedMs = this.#admitted ? 0 : this.#links.pacer.waitMs;
-    const request = { ...this.#vouch(), ...(this.#admitted ? this.#resume() : this.#firstAsk()) };
+    const pacedMs = this.#resumed ? 0 : this.#links.pacer.waitMs;
+    const request = { ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
     const bytes = this.#send({ ticket: this.#ticket, ...request });
     // Each repeat waits twice as long, since on a thin uplink it only queues behind the one before.
     const waitMs = (ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE) * 2 ** Math.min(repeats, MOST_DOUBLINGS);
@@ -89,7 +112,7 @@ export class Session extends EventTarget {
     const now = performance.now();
     this.#links.pacer.release();
     if (this.#askAt !== null && now >= this.#askAt) this.ask(this.#repeats);
-    else if (this.#admitted && now - this.#links.pacer.sentAt >= ALIVE_MS) this.#sendAlive();
+    else if (this.#id && now - this.#links.pacer.sentAt >= ALIVE_MS) this.#sendAlive();
     if (this.#orderedAt === null) return;
     this.#drafting.rest.waited(now - this.#orderedAt);
     this.#drafting.wake();
@@ -97,8 +120,8 @@ export class Session extends EventTarget {
 
   /** After a handover, the cell goes on under this one unasked. */
   get #handedTicket() {
-    if (!this.#admitted) return null;
-    const id = this.#admitted.session;
+    const id = this.#id;
+    if (!id) return null;
     return this.#ticket ^ (2 ** 30 + (new DataView(id.buffer, id.byteOffset).getUint32(0) >>> 2));
   }
 
@@ -110,7 +133,7 @@ export class Session extends EventTarget {
     else if (message.type === "Wait") this.#wait(message);
     else if (message.type === "Refuse") this.#refuse(message);
     else if (message.code === "missing_text") this.#askWithMore();
-    else if (message.type === "Error") this.end({ error: new PhoneError(message.code, message.message) });
+    else if (message.type === "Error") this.#fail(message);
   }
 
   /** Takes a plain drafter's token, or a ranked one's guesses. */
@@ -135,7 +158,8 @@ export class Session extends EventTarget {
   #vouch() {
     if (!this.#links.primary) return {};
     const { epoch, doubt = 0 } = this.#links.primary.status;
-    const { vouch, renew } = this.#voucher.sending(this.#cell, epoch, doubt, this.chain.final.length > 0);
+    const hasAll = this.#acked && this.chain.final.length >= this.#hadBefore;
+    const { vouch, renew } = this.#voucher.sending(this.#cell, epoch, doubt, hasAll);
     if (renew) this.#ticket = this.#nextTicket();
     return vouch ? { text_hash: 0, vouch } : {};
   }
@@ -145,13 +169,24 @@ export class Session extends EventTarget {
   }
 
   #askWithMore() {
-    if (this.#admitted) return;
+    if (this.#id) return;
     this.#misses++;
     this.ask();
   }
 
+  #fail({ code, message }) {
+    if (code === "unknown_session" && !this.#id && this.#resumed) {
+      // The app did ask, so it may start over.
+      [this.#place.session, this.#ticket] = [null, this.#nextTicket()];
+      this.ask();
+    } else {
+      const savedDiffers = code === "text_differs" && !this.#acked;
+      this.end({ error: new PhoneError(savedDiffers ? "contradiction" : code, message) });
+    }
+  }
+
   #resume() {
-    const { session, cell } = this.#admitted;
+    const { session, cell } = this.#place;
     const { final } = this.chain;
     return {
       type: "Resume",
@@ -178,8 +213,11 @@ export class Session extends EventTarget {
   }
 
   #admit(session, fromPrimary) {
-    if (!this.#admitted) this.#quoter.remember(session, this.request, this.chain.final);
-    this.#admitted = { session, cell: this.#cell };
+    this.#id ??= session;
+    if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
+    this.#quotable = true;
+    Object.assign(this.#place, { session: this.#id, cell: this.#cell });
+    this.#changed();
     if (!fromPrimary) return;
     this.#askAt = this.refusal = null;
     this.#timedAt = -Infinity;
@@ -199,6 +237,7 @@ export class Session extends EventTarget {
       return;
     }
     const fresh = ack.tokens.slice(known);
+    if (ack.tokens.length > 0) this.#acked = this.#place.shown = true;
     if (fresh.length > 0) {
       const won = this.chain.won(fresh);
       this.accepted += won;

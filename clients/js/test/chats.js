@@ -122,3 +122,39 @@ test("connect gives up on a silent server after its patience", async (t) => {
     message: /did not answer/,
   });
 });
+
+async function savedAt(t, token, length) {
+  const client = await rider(t, { token, station: "harrow" });
+  const reply = client.chat(CHAT);
+  while (reply.tokens.length < length) await once(reply, "change");
+  const saved = JSON.parse(JSON.stringify(reply.saved));
+  client.close();
+  return saved;
+}
+
+for (const length of [5, CHAT.maxTokens]) {
+  test(`a reply that was saved with ${length} tokens is fetched by another station, and is not asked again`, async (t) => {
+    const saved = await savedAt(t, `cy${length}`, length);
+    saved.request.prompt = "This would give other tokens.";
+    const reply = (await rider(t, { token: `cy${length}`, station: "Pinner" })).resume(saved);
+    await reply.whole();
+    assert.deepEqual([reply.tokens, reply.finish], [TARGET, "length"]);
+    assert.notEqual(reply.saved.cell, saved.cell);
+  });
+}
+
+test("a saved reply that the cell does not have for this rider is an error", async (t) => {
+  const saved = await savedAt(t, "di", 5);
+  const client = await rider(t, { station: "harrow" });
+  await assert.rejects(client.resume(saved).whole(), { code: "unknown_session" });
+  assert.throws(() => client.resume({ ...saved, session: [1] }), { code: "bad_request" });
+});
+
+test("a reply that 0.5.0 saved, with no session, still goes on", async (t) => {
+  const { session, cell, ...saved } = await savedAt(t, "ed", 5);
+  assert.deepEqual(Object.keys(saved), ["request", "reading", "structured", "tokens"]);
+  const reply = (await rider(t, { token: "ed", station: "harrow" })).resume(saved);
+  assert.deepEqual(reply.saved, saved);
+  await reply.whole();
+  assert.deepEqual([reply.tokens, reply.saved.session], [TARGET, session]);
+});

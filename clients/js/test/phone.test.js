@@ -504,3 +504,26 @@ test("an ask decodes each earlier reply once, however many blocks it has", () =>
   assert.deepEqual(passages.find(Array.isArray).slice(1, 4), [Uint8Array.of(1), 0, 40]);
   assert.deepEqual(decoded, [2, 1]);
 });
+
+const SAVED = { prompt: "Hi", seed: 2, maxTokens: 100 };
+const inDoubt = (epoch) =>
+  status(A, { epoch, share_bytes_s: 0, overhead_bytes: 0, packed_ms: 0, relayed: false, doubt: 70 + epoch });
+
+test("a saved reply is resumed at its position, and vouched for only after an ack", (t) => {
+  const script = new Script(t);
+  script.phone.resume(SAVED, { session: new Uint8Array(12), cell: 4, tokens: [10, 11] });
+  return script.run(
+    ...[dials(A), inDoubt(1), sent({ type: "Resume", position: 2, from_cell: 4, vouch: 0 })],
+    ...[admit(A), ack(A, 2, [12]), inDoubt(2), sent({ type: "Resume", position: 3, from_cell: null, vouch: 72 })],
+  );
+});
+
+test("a saved reply with no session is not vouched for below what was shown", (t) => {
+  const script = new Script(t);
+  script.phone.resume(SAVED, { tokens: [10, 11] });
+  return script.run(
+    ...[dials(A), status(A), sent({ type: "Ask" }), admit(A)],
+    ...[ack(A, 0, [10]), inDoubt(2), sent({ type: "Resume", position: 1, vouch: 0 }), admit(A)],
+    ...[ack(A, 1, [11]), inDoubt(3), sent({ type: "Resume", position: 2, vouch: 73 })],
+  );
+});

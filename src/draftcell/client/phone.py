@@ -9,8 +9,9 @@ from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Line, Links
+from draftcell.client.places import Places
 from draftcell.client.quoting import Quoter
-from draftcell.client.session import Listener, Session, check_request
+from draftcell.client.session import Listener, Session, checked_request
 from draftcell.client.tree import Tree
 from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
@@ -98,7 +99,7 @@ class Phone:
         )
         self._ticket = 0
         self._latest: Session | None = None
-        self._shown: int | None = None  # the hash of the last request that got tokens. A retry may still call it new.
+        self._places = Places()
         self.links = self._link_to(servers, cell)
 
     @property
@@ -125,11 +126,9 @@ class Phone:
     def ask(self, request: Request, listener: Listener, new: bool = False) -> Session:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
-        check_request(request)
+        place = self._places.of(request := checked_request(request))
         self.denial = None
-        if self._latest is not None and self._latest.tokens:
-            self._shown = hash(self._latest.request)
-        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and hash(request) != self._shown)
+        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), place
         session = Session(self._clock, self.links, self._drafting, *asking, request, listener)
         self._latest = session
         try:
@@ -156,14 +155,12 @@ class Phone:
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """Go to another station's cell, taking the unfinished reply along."""
-        old_links, old_cell = self.links, self.cell
+        old_links = self.links
         self.links, self.cell = self._link_to(servers, cell), cell
         self.links.follow_move(old_links)
         old_links.send(LEAVE)
         old_links.close()
         if session := self.session:
-            served_by = old_cell if session.from_cell is None else session.from_cell
-            session.from_cell = None if served_by == cell or session.id is None else served_by
             session.use(self.links, cell)
             self.links.need(True)
 

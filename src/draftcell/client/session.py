@@ -8,6 +8,7 @@ import msgspec
 from draftcell.client.drafting import LARGEST_COUNT, Drafting
 from draftcell.client.errors import ClientError, ContradictionError, RequestError
 from draftcell.client.links import TICK_S, Links
+from draftcell.client.places import Place
 from draftcell.client.quoting import Quoter
 from draftcell.client.vouching import Voucher
 from draftcell.ports import Clock, Timer
@@ -18,7 +19,6 @@ from draftcell.protocol.phone import (
     Admit,
     Alive,
     Answer,
-    Ask,
     Finish,
     NamingAdmit,
     Refuse,
@@ -28,7 +28,6 @@ from draftcell.protocol.phone import (
     encode,
     encode_ask,
     encode_resume,
-    from_phone,
 )
 from draftcell.protocol.requests import objection
 from draftcell.sessions.running_hash import hash_of
@@ -67,16 +66,18 @@ class Listener:
         """The reply is whole, or has failed. The phone is free for another."""
 
 
-def check_request(request: Request) -> None:
-    """A server closes the link on a request that breaks the limits, and that would look like a fault to ride out."""
+def checked_request(request: Request) -> Request:
+    """As a server will read it, with tuples for any lists.
+
+    A server closes the link on a request that breaks the limits, and that would look like a fault to ride out.
+    """
     try:
-        reason = objection(request)
-        if not reason:
-            from_phone.decode(encode(Ask(0, request)))
+        if not (reason := objection(request)):
+            read = msgspec.msgpack.decode(encode(request), type=Request)
+            return request if read == request else read
     except (msgspec.DecodeError, UnicodeError, OverflowError, TypeError, AttributeError) as error:
         reason = f"the request is outside the protocol's limits: {error}"
-    if reason:
-        raise RequestError("bad_request", reason)
+    raise RequestError("bad_request", reason)
 
 
 class Session:
@@ -89,6 +90,7 @@ class Session:
         cell: int,
         next_ticket: Callable[[], int],
         voucher: Voucher,
+        place: Place,
         request: Request,
         to: Listener,
     ) -> None:
@@ -101,7 +103,6 @@ class Session:
         self.finish = Finish.NOT_YET
         self.over = False
         self.advanced_at = clock.time()
-        self.from_cell: int | None = None
         self.draft = drafting(links, request, to.drafted)
         self._clock = clock
         self._links = links
@@ -109,6 +110,7 @@ class Session:
         self._cell = cell
         self._next_ticket = next_ticket
         self._voucher = voucher
+        self._place = place
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
         self._asks = 0  # that have gone up, less those that were refused
         self._repeats = 0
@@ -159,6 +161,9 @@ class Session:
             self._wait(message.reason)
         elif isinstance(message, Refuse):
             self._refuse(message)
+        elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
+            self._place.session, self.ticket = None, self._next_ticket()  # the app did ask, so it may start over
+            self._ask()
         elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
         elif self.id is None:
@@ -175,25 +180,31 @@ class Session:
         self.draft.stop()
         self._links.need(False)
 
+    @property
+    def _resumed(self) -> bytes | None:
+        """The session to resume. A request that is asked again has one too, if another cell has its reply."""
+        return self.id or (None if self._place.cell == self._cell else self._place.session)
+
     def _ask(self, repeats: int = 0) -> None:
         """Each repeat waits twice as long, since on a thin uplink it only queues behind the one before."""
         self._cancel_retry()
         self.draft.unsend()
         now, vouch = self._clock.time(), self._vouch()
-        if self.id is None:
+        if (resumed := self._resumed) is None:
             self._asks += 1
             ask = self._quoter.ask(self.ticket, self.request, self._misses)
             data = encode_ask(msgspec.structs.replace(ask, vouch=vouch))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             text_hash = hash_of(array("I", self.tokens)) if self.tokens else None
-            place = self.id, len(self.tokens), waited_ms, self.from_cell, text_hash
+            from_cell = None if self._place.cell == self._cell else self._place.cell
+            place = resumed, len(self.tokens), waited_ms, from_cell, text_hash
             data = encode_resume(Resume(self.ticket, *place, vouch=vouch))
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
         pacer.clear()
-        if self.id is not None:
+        if resumed is not None:
             self._links.send(data)
         elif self._links.primary is not None:
             self._answer_by += pacer.wait_s()
@@ -213,13 +224,13 @@ class Session:
         return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
-        self.from_cell = None  # whichever server says so, this cell has saved the session
+        self._place.cell = self._cell  # whichever server says so, this cell has saved the session
         if by_primary:
             self._answer_by = None
             self._cancel_retry()
             self.draft.unsend()
         if self.id is None:
-            self.id = admit.session
+            self.id = self._place.session = admit.session
             if isinstance(admit, NamingAdmit):
                 self.erasures, self.cached = admit.erasures, admit.cached
             self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, self._clock.time())
@@ -241,6 +252,7 @@ class Session:
                 return
             new = new[len(known) :]
         tokens += new
+        self._place.shown |= bool(new)
         if ack.finish:
             self.draft.count(new)
             self._complete(ack)

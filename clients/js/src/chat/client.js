@@ -8,6 +8,10 @@ import { requestOf } from "./requests.js";
 import { Station } from "./station.js";
 import { ModelText } from "./text.js";
 
+const SESSION_BYTES = 12;
+
+const areCounts = (value) => Array.isArray(value) && value.every(isCount);
+
 /** Finds a station's cell and its model's text. The drafter loads behind it, and no reply waits for that. */
 export async function connect({
   url,
@@ -82,9 +86,11 @@ class Client {
 
   /** Goes on with a reply from its `saved`, in this page or a later one. */
   resume(saved, { signal } = {}) {
-    const fits = /^\d+$/.test(saved?.request?.seed) && Array.isArray(saved.tokens) && saved.tokens.every(isCount);
-    demand(fits, "resume takes what a reply's `saved` gave");
-    const reply = this.#phone.ask({ ...saved.request, seed: BigInt(saved.request.seed) });
+    const { request, tokens, session, cell } = saved ?? {};
+    const placed = session === undefined || (areCounts(session) && session.length === SESSION_BYTES && isCount(cell));
+    demand(/^\d+$/.test(request?.seed) && areCounts(tokens) && placed, "resume takes what a reply's `saved` gave");
+    const earlier = { session: session && Uint8Array.from(session), cell, tokens };
+    const reply = this.#phone.resume({ ...request, seed: BigInt(request.seed) }, earlier);
     return new ChatReply(reply, this.#text, saved, signal);
   }
 

@@ -2,13 +2,13 @@ import { PhoneError } from "../error.js";
 import { readCalls } from "./calls.js";
 import { ReplyText } from "./stops.js";
 
-/** The assistant's next message, as it grows. It fires `change` when its text or its draft change, and when it ends. */
+/** The assistant's next message, as it grows. It fires `change` with its text, its draft and `saved`, and when it ends. */
 export class ChatReply extends EventTarget {
   #reply;
   #how;
   #text;
   #replyText;
-  /** After a reload the cell sends the reply from its start, so these may be ahead of the phone's. */
+  /** A reply that was saved with no session is sent from its start, so these may be ahead of the phone's. */
   #tokens = [];
   #read;
   #finish = null;
@@ -66,8 +66,10 @@ export class ChatReply extends EventTarget {
 
   /** Plain JSON, with which `client.resume` goes on after a reload. */
   get saved() {
-    const { request } = this.#reply;
-    return { request: { ...request, seed: `${request.seed}` }, ...this.#how, tokens: this.tokens };
+    const { request, place, tokens } = this.#reply;
+    const saved = { request: { ...request, seed: `${request.seed}` }, ...this.#how, tokens: this.tokens };
+    if (!place || tokens.length < this.#tokens.length) return saved;
+    return { ...saved, session: [...place.session], cell: place.cell };
   }
 
   cancel() {
