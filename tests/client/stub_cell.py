@@ -68,6 +68,8 @@ class Peer:
             elif message.credential in self.cell.revoked:
                 self.link.close(wire.DENIED + "the token has been revoked")
             self.status()
+        elif isinstance(message, wire.Ask) and self.overtaken(message.request.circle):
+            self.send(wire.Error(message.ticket, wire.ERASED_SINCE, ""))
         elif isinstance(message, wire.Ask | wire.Resume):
             self.closed("")
             self.task = asyncio.create_task(self.recite(message.ticket, getattr(message, "position", 0)))
@@ -75,6 +77,9 @@ class Peer:
             self.send(wire.Kept(message.serial, self.cell.retention_s, self.cell.erasures.get(self.phone, ())))
         elif isinstance(message, wire.Leave):
             self.closed("")
+
+    def overtaken(self, circle):
+        return circle and circle.erasures not in (None, self.cell.erasures.get(self.phone, ()))
 
     def closed(self, reason):
         if self.task is not None:

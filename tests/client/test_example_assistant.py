@@ -47,7 +47,7 @@ async def test_it_neither_runs_nor_recalls_a_tool_that_the_notice_withdrew(capsy
 @in_loop
 async def test_it_publishes_through_another_server_if_the_first_is_down(capsys, monkeypatch):
     def publish(port, text):
-        if port == 1:
+        if port != 2:
             raise ConnectionRefusedError
         client.posted = Notice("1", text)
         return "1"

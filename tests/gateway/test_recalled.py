@@ -23,7 +23,7 @@ async def test_an_erasure_stops_a_request_that_waits_in_the_queue():
             cell.erasures["phone 0"], cell.stall_at = (b"first",), None
         with pytest.raises(openai.BadRequestError, match="does not hold"):
             await queued
-        assert len(cell.requests) == 2
+        assert cell.requests[-1].circle.erasures == ()
 
 
 @in_loop
