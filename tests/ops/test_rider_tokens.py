@@ -100,12 +100,22 @@ def test_an_unknown_key_is_denied_only_once_the_provider_has_been_asked_since(tm
     credentials = trusting(tmp_path, key_set(OLD))
     riders, earlier = credentials.riders, credentials.grant("phone", OLD.token())
     with pytest.raises(UncheckedError):
-        credentials.grant("phone", Signer("other").token())
+        credentials.grant("phone", forged := Signer("other").token())
     riders.use(riders.settings, read_keys(key_set(NEW), riders.settings), time.monotonic())
     with pytest.raises(TokenError, match="not signed"):
-        credentials.grant("phone", Signer("other").token())
+        credentials.grant("phone", forged)
     with pytest.raises(TokenError):
         credentials.confirm(earlier)  # so an open link starts no new reply on a withdrawn key
+
+
+@pytest.mark.parametrize("kid", ["signing", None])
+def test_the_provider_is_asked_at_every_change_of_a_key_that_keeps_its_name(tmp_path, kid):
+    riders = (credentials := trusting(tmp_path, key_set(Signer(kid)))).riders
+    for signer in (Signer(kid), Signer(kid)):
+        with pytest.raises(UncheckedError):
+            credentials.grant("phone", token := signer.token())
+        riders.use(riders.settings, read_keys(key_set(signer), riders.settings), time.monotonic())
+        assert credentials.subject("phone", token) == "ada"
 
 
 @pytest.mark.parametrize(("status", "document"), [(503, key_set()), (302, key_set()), (200, "<html>")])
@@ -139,6 +149,9 @@ def test_a_reload_has_withdrawn_a_key_from_memory_and_disk_when_it_returns(tmp_p
         (await keeper.prepare(source.settings))()
         assert credentials.subject("phone", OLD.token()) is None
         assert NEW.jwk["x"] in (tmp_path / FILE_NAME).read_text()
+        source.status = 429
+        (await keeper.prepare(source.settings))()
+        assert ["status 429" in each.text and each.undone for each in keeper.concerns()] == [True]
 
     with provider(OLD) as source:
         asyncio.run(run())
@@ -171,7 +184,8 @@ def test_keys_are_rotated_and_outlast_an_outage_with_a_power_cut(tmp_path):
         fleet.opened()
         assert ask(NEW.token()) == 5
         until(lambda: "status 503" in fleet.http("a", "/status")[1])
-        assert fleet.run("reload").returncode == 0
+        unsure = fleet.run("reload")  # since a key may have been withdrawn
+        assert (unsure.returncode, unsure.stdout) == (1, "2 of 2 servers reloaded\n") and "status 503" in unsure.stderr
         fleet.write(replace(fleet.settings, riders=rider_settings(f"{source.settings.jwks}/mistyped")))
         refused = fleet.run("reload")
         assert "nothing was reloaded" in refused.stdout + refused.stderr

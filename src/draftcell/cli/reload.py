@@ -3,8 +3,8 @@
 import asyncio
 import sys
 
-from draftcell.admin.client import AdminClient, AdminError, ExpiredError
-from draftcell.cli.options import LOCAL_FLEET, FleetPath, named_server
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, ExpiredError, answering
+from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet, ServerSettings
@@ -16,7 +16,8 @@ AT_ONCE = 8  # with a new password, each logs in to every member of etcd, which 
 def reload(*servers: str, fleet: FleetPath = LOCAL_FLEET) -> None:
     """Make servers read their own files again: the fleet file, secrets, certificates, corpus and files for phones.
 
-    Exits with 1 if any did not; those keep their old settings. Each server reads the copies on its own machine, so put
+    Exits with 3 if only servers that do not answer are left. Exits with 1 if any refused, and so keeps its old files,
+    or could not finish, as when the identity provider is down. Each server reads the copies on its own machine, so put
     the new files there first. For an edit of the settings, use `draftcell apply`.
 
     Examples: `draftcell reload --fleet fleet.toml`, `draftcell reload north south --fleet fleet.toml`
@@ -34,9 +35,12 @@ def reload(*servers: str, fleet: FleetPath = LOCAL_FLEET) -> None:
             print(answer, file=sys.stderr)
         elif answer.postponed:
             print(f"{name}: {answer.postponed}")
-    done = sum(isinstance(answer, ServerStatus) for answer in answers.values())
-    print(f"{done} of {len(chosen)} servers reloaded")
-    sys.exit(0 if done == len(chosen) else 1)
+    done, absent = answering(answers), sum(isinstance(answer, AbsentError) for answer in answers.values())
+    undone = [(name, each.text) for name, status in done.items() for each in status.concerns if each.undone]
+    for name, text in undone:
+        print(f"{name}: only in part: {text}", file=sys.stderr)
+    print(f"{len(done)} of {len(chosen)} servers reloaded")
+    sys.exit(1 if undone or len(done) + absent < len(chosen) else ONLY_ABSENT if absent else 0)
 
 
 async def reload_all(

@@ -98,7 +98,7 @@ class Credentials:
         for signer, key in self.riders.named(header.get("kid")):
             if (claims := _claims(token, key, ALGORITHMS, settings.audience, settings.issuer)) is not None:
                 return _grant(claims, signer)
-        raise self.riders.missed(header.get("kid"))
+        raise self.riders.missed(sha256(token.encode()).digest())  # not by its kid, which a new key may reuse
 
     def subject(self, audience: Audience, credential: str) -> str | None:
         """Whose credential this is, or None if it is not good."""

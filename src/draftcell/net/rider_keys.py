@@ -74,7 +74,7 @@ class RiderKeys:
         self.wanted = asyncio.Event()  # they may be out of date
         self.on_use: Callable[[KeysInUse], object] = lambda keys: None
         self._asked_at = -inf  # when the provider was asked for these
-        self._missed_at: dict[object, float] = {}  # when each key was first missed
+        self._missed_at: dict[bytes, float] = {}  # when each token or key was first missed, by its digest
 
     def use(self, settings: RiderSettings | None, keys: dict[bytes, jwt.PyJWK], asked_at: float) -> None:
         self.settings, self.keys, self._asked_at = settings, keys, asked_at
@@ -88,10 +88,10 @@ class RiderKeys:
         fitting = [(signer, key) for signer, key in self.keys.items() if key_id in (None, key.key_id) or not key.key_id]
         return iter(fitting[:MOST_TRIED])
 
-    def missed(self, key_id: object) -> TokenError:
+    def missed(self, digest: bytes) -> TokenError:
         """The provider may have begun to sign with a new key, so no rider is denied until it has been asked."""
         self.wanted.set()
-        since = self._missed_at.setdefault(key_id, monotonic())
+        since = self._missed_at.setdefault(digest, monotonic())
         if len(self._missed_at) > MOST_MISSED:
             del self._missed_at[next(iter(self._missed_at))]
         if self._asked_at > since:
