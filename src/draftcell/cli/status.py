@@ -11,7 +11,7 @@ from draftcell.admin.client import AT_ONCE, STATUS_WITHIN_S, AdminClient
 from draftcell.admin.overview import Overview, overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, edition_number
 
 PIPED_COLUMNS = 400  # so that a row stays on one line for grep
 
@@ -25,7 +25,8 @@ def status(
 ) -> None:
     """Show what is wrong, and then every cell's primary, standbys, phones, goodput and riders' rates.
 
-    Exits with 1 if a cell is not being served, and otherwise with 3 if a server is down or still catching up.
+    Exits with 1 if a cell is not being served, and otherwise with 3 if a server is down, is still catching up, or lacks
+    the latest settings.
 
     Examples: `draftcell status --fleet fleet.toml`, `draftcell status --json | jq .goodput_tokens_s`
 
@@ -47,7 +48,9 @@ def status(
         print(msgspec.json.format(msgspec.json.encode(seen)).decode())
     else:
         _show(seen)
-    awaited = {each.name for each in seen.servers if not each.up or (each.catching_up and not each.draining)} - excused
+    awaited = {each.name for each in seen.servers if not each.up or (each.catching_up and not each.draining)}
+    latest = max(map(edition_number, [settings.edition, *(each.edition for each in seen.servers)]))
+    awaited = (awaited | {each.name for each in seen.servers if edition_number(each.edition) < latest}) - excused
     sys.exit(1 if not all(cell.serving for cell in seen.cells) else ONLY_ABSENT if awaited else 0)
 
 
