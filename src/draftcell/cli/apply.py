@@ -9,12 +9,12 @@ from pathlib import Path
 import msgspec
 
 from draftcell.admin.causes import some
-from draftcell.admin.client import COMMAND_WITHIN_S, AbsentError, AdminClient, AdminError, RefusedError, answering
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, answering
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
 from draftcell.editions.edition import Edition, FleetFile, latest, next_edition
-from draftcell.editions.shelf import Sealed, Shelf, Shelved
+from draftcell.editions.shelf import Sealed, Shelf, Shelved, sealed_body
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.peer import Record
@@ -71,11 +71,15 @@ async def apply_file(
             found, down = Shelved(None, Sealed(), None), error
         servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
         answers, known = await _survey(admin, file, servers, found)
-        if down and not (known and all(each.settings | NO_NAMES == file.shared | NO_NAMES for each in known)):
+        only_names = bool(known) and all(each.settings | NO_NAMES == file.shared | NO_NAMES for each in known)
+        if down and not only_names:
             raise StoreError(f"{down}. Without it, only `revoked` can be changed, on servers that answer")
         edition = _edit(file, known, answers, deleting, over)
         await _check_sites(store, fleet, [file.fleet(each) for each in known if each.settings], answers, deleting)
-        await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
+        sealed_body(edition)  # so that the store can take it, now or when it is back
+        # A server obeys a revocation whatever else it lacks, so none may keep the others from it.
+        if not (only_names and edition not in known and answering(answers)):
+            await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
         if not known and UNKNOWN not in over and await store.read(LINEAGE):
             why = "no server answers and the record store has no settings, so nothing shows what this would delete"
             raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
@@ -83,12 +87,15 @@ async def apply_file(
             return 0
         if not (down or shelf.holds(found, edition) or await shelf.write(found, edition)):
             raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
-    if not file.note_base(edition.id):
-        print(f'cannot write {path}, so put edition = "{edition.id}" at its top', file=sys.stderr)
     told = [server for name, server in servers.items() if name in answering(answers) or fleet.server(name)]
     if down:
-        print("the record store does not answer. It gets the edition once it does, and only then do absent servers")
-    return _report(fleet, edition, await reload_all(fleet, told, msgspec.json.encode(edition) if down else b""))
+        print("the record store does not answer, and gets the edition once it does")
+        answers = await reload_all(fleet, told, msgspec.json.encode(edition))
+    # A file that named an edition which nothing has could not be applied again.
+    kept = not down or any(status.edition == edition.id for status in answering(answers).values())
+    if kept and (trouble := file.note_base(edition.id)):
+        print(trouble, file=sys.stderr)
+    return _report(fleet, edition, answers if down else await reload_all(fleet, told))
 
 
 def _servers(*fleets: Fleet) -> dict[str, ServerSettings]:
@@ -102,23 +109,18 @@ async def _survey(
     """The servers know of editions that a restored store does not, and those may add to `servers`."""
     answers = await admin.statuses(servers.values())
     known = {found.sealed.id: found.edition or Edition({}, found.sealed.id)} if found.sealed.id else {}
-    unapplied = []
+    unapplied = []  # any two of which may differ
     for name, status in answering(answers).items():
         if not status.edition:
             unapplied.append(servers[name])
         elif status.edition not in known or not known[status.edition].settings:
-            known[status.edition] = await _edition_of(admin, servers[name])
-    own_files = await asyncio.gather(*(_edition_of(admin, server) for server in unapplied))  # any two may differ
+            known[status.edition] = await admin.get(servers[name], "/settings", Edition)
+    own_files = await asyncio.gather(*(admin.get(server, "/settings", Edition) for server in unapplied))
     last = latest([*known.values(), *{msgspec.json.encode(each): each for each in own_files}.values()])
     theirs = _servers(*(file.fleet(each) for each in last if each.settings))
     more = [server for name, server in theirs.items() if servers.get(name) != server and name not in answering(answers)]
     servers.update({server.name: server for server in more})
     return answers | await admin.statuses(more), last
-
-
-async def _edition_of(admin: AdminClient, server: ServerSettings) -> Edition:
-    async with admin.request("GET", server, "/settings", COMMAND_WITHIN_S) as response:
-        return msgspec.json.decode(await response.read(), type=Edition)
 
 
 def _edit(

@@ -10,7 +10,7 @@ import secrets
 import socket
 import time
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -28,15 +28,18 @@ class Edition(Struct, frozen=True):
     id: str = ""  # none for a fleet file that has not been applied, which every edition follows
     past: tuple[str, ...] = ()
     made: str = ""  # by whom, and when
+    overdue: tuple[str, ...] = ()  # servers that `switch-model` could not restart, and which do that themselves
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)
 
 
-def next_edition(settings: dict[str, Any], earlier: Iterable[Edition]) -> Edition:
+def next_edition(settings: dict[str, Any], earlier: Sequence[Edition], overdue: Iterable[str] = ()) -> Edition:
+    alike = (each for each in earlier if all(each.settings.get(key) == settings.get(key) for key in ("model", "pilot")))
+    overdue = tuple(sorted({*overdue, *(name for each in alike for name in each.overdue)}))
     past = tuple(dict.fromkeys(name for each in earlier for name in (*each.past, each.id) if name))
     number = max(map(edition_number, past), default=0) + 1
-    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom())
+    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom(), overdue)
 
 
 def by_whom() -> str:
@@ -54,6 +57,7 @@ class FleetFile:
 
     def __init__(self, path: Path) -> None:
         self.path, document = path, read_toml(path, dict)
+        self._as_read = document
         self._own = {key: value for key, value in document.items() if key in OWN_KEYS}
         self.own = placed_own(converted(self._own, OwnSettings, path), path)
         self.shared = {key: value for key, value in document.items() if key not in (*OWN_KEYS, "edition")}
@@ -67,12 +71,16 @@ class FleetFile:
     def document(self, edition: Edition) -> dict[str, Any]:
         return ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
 
-    def note_base(self, edition: str) -> bool:
-        """Change that one line, and leave the operator's comments and line ends. False if that cannot be done."""
+    def note_base(self, edition: str) -> str:
+        """Change that one line, and leave the operator's comments and line ends. Returns any reason why not."""
+        by_hand = f'cannot write {self.path}, so put edition = "{edition}" at its top'
         try:
             whole = self.path.read_bytes().decode()
             text, line = whole.removeprefix("\ufeff"), f'edition = "{edition}"'
-            if "edition" in (before := tomllib.loads(text)):
+            if (before := tomllib.loads(text)) != self._as_read:  # it may be an older copy, which must not pass for new
+                advice = "Take in what `draftcell settings` prints"
+                return f"{self.path} changed meanwhile, so it was not marked as an edit of edition {edition}. {advice}"
+            if "edition" in before:
                 after = re.sub(r"""(?m)^[ \t]*edition[ \t]*=[ \t]*("[^"]*"|'[^']*')""", line, text, count=1)
             else:
                 after = line + ("\r\n" if "\r\n" in text else "\n") + text
@@ -81,5 +89,5 @@ class FleetFile:
                     file.write((whole.removesuffix(text) + after).encode())
                     file.truncate()
         except (OSError, ValueError):
-            return False
-        return right
+            return by_hand
+        return "" if right else by_hand

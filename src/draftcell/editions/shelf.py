@@ -25,18 +25,21 @@ from draftcell.settings import OwnSettings
 
 FILE_NAME = "settings.json.gz"  # in a data folder
 LOOK_EVERY_S = 15.0  # for a restored store, and for an edition that `apply` could not bring
-MOST_BYTES = 1_000_000  # etcd takes 1.5 MiB
+MOST_BYTES, MOST_STORED_BYTES = 1_000_000, 1_100_000  # of the body, and with the copies; etcd takes 1.5 MiB
+KEY_CHARS = 44
 
 
 class Sealed(msgspec.Struct):
     id: str = ""
-    copies: dict[str, str] = {}  # one for each secret, of which a rotation has two
+    copies: dict[str, str] = {}  # for each secret, of which a rotation has two: the body's key, or the whole edition
+    body: str = ""
 
 
 class Shelved(NamedTuple):
     value: bytes | None
     sealed: Sealed
     edition: Edition | None  # if one of these secrets opens it
+    key: bytes = b""  # of the body, if that is how
 
 
 def pack(edition: Edition) -> bytes:
@@ -45,6 +48,13 @@ def pack(edition: Edition) -> bytes:
 
 def unpack(packed: bytes) -> Edition:
     return msgspec.json.decode(gzip.decompress(packed), type=Edition)
+
+
+def sealed_body(edition: Edition) -> tuple[bytes, str]:
+    """A new key, and the edition under it. Raises `UserError` if that is too large for the record store."""
+    if len(body := Fernet(key := Fernet.generate_key()).encrypt(pack(edition))) > MOST_BYTES:
+        raise UserError(f"the settings take {len(body):,} bytes in the record store, and may take {MOST_BYTES:,}")
+    return key, body.decode()
 
 
 def kept_edition(folder: Path) -> Edition | None:
@@ -62,22 +72,33 @@ class Shelf:
     def __init__(self, store: Store, own: OwnSettings) -> None:
         self._store, credentials = store, Credentials(own.secret_file, own.other_secret_files)
         self._keys = {sha256(key).hexdigest()[:16]: Fernet(urlsafe_b64encode(key)) for key in credentials.derived()}
+        self.names = set(self._keys)
 
     async def read(self) -> Shelved:
         sealed = decoded(value := await self._store.read(EDITION), Sealed) or Sealed()
         for name, key in self._keys.items():
             with suppress(InvalidToken, ValueError):
-                return Shelved(value, sealed, unpack(key.decrypt(sealed.copies.get(name, ""))))
+                if len(copy := key.decrypt(sealed.copies.get(name, ""))) == KEY_CHARS:
+                    return Shelved(value, sealed, unpack(Fernet(copy).decrypt(sealed.body)), copy)
+                return Shelved(value, sealed, unpack(copy))
         return Shelved(value, sealed, None)
 
     def holds(self, found: Shelved, edition: Edition) -> bool:
         """Under each of these secrets."""
         return found.edition == edition and found.sealed.copies.keys() >= self._keys.keys()
 
-    async def write(self, found: Shelved, edition: Edition) -> bool:
-        """False if the store has changed since. Copies under other secrets stay, or two servers would take turns."""
-        others = found.sealed.copies if found.sealed.id == edition.id else {}
-        copies = others | {name: key.encrypt(pack(edition)).decode() for name, key in self._keys.items()}
-        if len(value := msgspec.json.encode(Sealed(edition.id, copies))) > MOST_BYTES:
-            raise UserError(f"the settings take {len(value):,} bytes in the record store, and may take {MOST_BYTES:,}")
+    async def write(self, found: Shelved, edition: Edition, afresh: bool = False) -> bool:
+        """False if the store has changed since.
+
+        Copies under other secrets stay, or two servers would take turns, unless it is sealed `afresh` to retire one.
+        """
+        key, body = sealed_body(edition)
+        value = self._encode(Sealed(edition.id, {}, body), key)
+        if found.sealed.id == edition.id and not afresh and (found.key or not found.edition):
+            added = self._encode(found.sealed, found.key if found.edition == edition else pack(edition))
+            value = added if len(added) <= MOST_STORED_BYTES else value
         return await self._store.swap(EDITION, found.value, value)
+
+    def _encode(self, sealed: Sealed, content: bytes) -> bytes:
+        copies = {name: key.encrypt(content).decode() for name, key in self._keys.items()}
+        return msgspec.json.encode(Sealed(sealed.id, sealed.copies | copies, sealed.body))
