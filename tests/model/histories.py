@@ -42,6 +42,7 @@ def history(seed):
         (2, lambda: [("ask", rider), ("seconds", 2)] * 2),
         (2, lambda: [("arrive", odds(0.6), pick(range(4)))]),
         (8 * away, lambda: [("move", rider), ask()]),
+        (4 * away, lambda: [("stray", rider), token()]),
         (2, lambda: [("reopen", rider, pick([0, 0, 1])), ask()]),
         (1, lambda: [("archive", rider)]),
         (3, lambda: [recover(pick([at, at, None]))]),

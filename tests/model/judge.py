@@ -1,6 +1,7 @@
 """Judges a history. It reads no clock, mark or stamp, and counts the true seconds in which a cell confirmed a write.
 
 Text that a phone was shown is a debt for R of those, and so is the text that a rider names when she is told to wait.
+If she names none, it is all that she was shown, provided that the servers which tell her so have it.
 
     changed   a phone takes an ack that contradicts a debt
     lost      no disk holds a debt, though a holder is sound
@@ -10,6 +11,7 @@ Text that a phone was shown is a debt for R of those, and so is the text that a 
     erased    text is served by a primary that heard of its erasure, or should have, or is on a disk after exit 0
     mixed     one text has two engines' tokens
     revived   text is served that a cell has denied for its age, though the store and those disks forgot nothing
+    short     a copy that was handed on is served, though its own reply went further and no disk was spoiled
     overdue   text is served long after its retention
     starved   in the calm a new rider who can vouch waits at all, or anyone waits over R + 2 for text that the cell has
 
@@ -27,6 +29,8 @@ class Judge:
         self.served, self.busy, self.debts, self.erasures = [0, 0], set(), [], []
         self.knew, self.asked, self.top, self.removed, self.forgot, self.muddled = {}, {}, {}, {}, set(), set()
         self.buried, self.amnesia = {}, False  # when each session was denied; whether the store has missed a term
+        self.longest, self.sound = {}, True  # that was shown, by birth; whether every disk has all that it synced
+        self.taken = {}  # by birth: the last cell that a reply moved to, and until when that must keep it
         self.old_erasures = []  # from before the upgrade, each with the sessions that it need not reach
 
     def fail(self, kind, key=None):
@@ -43,6 +47,11 @@ class Judge:
 
     def audit(self):
         self.release("retention passed", lambda debt: self.served[debt.cell] > debt.until)
+        for born, (cell, until) in self.taken.items():
+            if self.served[cell] > until:
+                self.release(
+                    "expired where it moved to", lambda debt, b=born, c=cell: debt.born == b and debt.cell != c
+                )
         for each in self.erasures:
             self.release(
                 "shown text erased", lambda debt, each=each: debt.key[0] == each.owner and debt.born < each.start
@@ -66,7 +75,7 @@ class Judge:
             self.seen.add("a cell in doubt denied a reply for its age")
 
     def spoiled(self, cell, at, given_up=False):
-        self.buried.clear()
+        self.buried, self.sound = {}, False
         for debt in (debt for debt in self.debts if debt.cell == cell):
             debt.savers = debt.savers and debt.savers - {at}
             if given_up or at not in self.holders(cell, debt.key, debt.text, debt.write):
@@ -94,6 +103,7 @@ class Judge:
 
     def shown(self, key, ack, joins):
         text, owed = ack.row.text, self.owed(key)
+        self.longest[ack.row.born] = max(len(text), self.longest.get(ack.row.born, 0))
         if any(not begins(text, debt.text) and not begins(debt.text, text) for debt in owed):
             self.fail("changed", key)
         if text and joins and all(debt.write <= ack.row.write for debt in owed):
@@ -109,6 +119,8 @@ class Judge:
                 each.spared |= {born for born, whose in each.unknown_to.items() if whose == key}
                 self.seen.add("excused: a waiting rider may keep text whose old erasure was forgotten")
         in_time = [debt for debt in self.owed(key) if debt.cell == cell and self.served[cell] < debt.until]
-        for debt in [debt for debt in in_time if text and begins(debt.text, text)][-1:]:
+        for debt in [debt for debt in in_time if begins(debt.text, text)][-1:]:
+            if not (text := text or debt.text * (savers <= self.holders(cell, key, debt.text, debt.write))):
+                return
             fields = {"text": text, "until": self.served[debt.cell] + R, "savers": savers, "holders": set(debt.holders)}
             self.debts.append(Thing(**vars(debt) | fields))

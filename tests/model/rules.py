@@ -81,7 +81,8 @@ class Fleet:
             return row
         late = row.stamp[1] < folder.gone.get(key, {}).get(row.stamp[0], 0) and not self.broken("wait-revives")
         waits = () if late or self.broken("wait-restamps") else folder.waits.items()
-        matching = (stamp for (each, text), stamp in waits if text and key == each and begins(row.text, text))
+        waits = (wait for wait in waits if wait[0][1] or not self.broken("ask-unsaved"))
+        matching = (stamp for (each, text), stamp in waits if key == each and begins(row.text, text))
         return next((row._replace(stamp=stamp) for stamp in matching), None)
 
     def wait_from(self, folder, key, marks):
@@ -386,37 +387,74 @@ class Fleet:
         term.lead.cleared |= {key}
         term.active.add(key)
 
+    def untaken(self, term, key, ask, row):
+        """Whether a cell that was handed that copy, and lacks it, never took it. If not, it has expired there."""
+        left, aged = row.left, self.aged(term) and len(ask.text) <= len(row.text)
+        if term.lead.doubt and left[0] != term.line and not (aged or self.broken("doubt-never-took")):
+            return self.wait(term, key, ask, ALL)
+        marks = term.folder.gone[key] if (key, ask.text) in term.folder.waits else term.folder.marks
+        return left[1] >= marks.get(left[0], 0) or self.broken("expired-never-took")
+
+    def fetch(self, term, source, key, ask):
+        """The copy to go on from, or ERROR if it has expired. One that was handed on counts only if nobody took it."""
+        if not self.write(source):
+            return None
+        self.judge.asked[key, source.cell] = self.judge.served[source.cell]
+        self.hear(term.server, source.server.erasures)
+        ours, theirs = term.folder.rows.get(key), source.folder.rows.get(key)
+        latest = ours and (not theirs or ours.moves >= theirs.moves)
+        if latest and ours.left and (ask.origin != source.cell or (theirs and theirs.left)):
+            if (untaken := self.untaken(source, key, ask, ours)) is not False:
+                return ours if untaken is True else untaken
+            if not theirs or theirs.left:
+                return ERROR
+        if not self.clear(source, key, ask._replace(origin=source.cell), theirs):
+            return self.wait(source, key, ask, ALL)
+        if not theirs or theirs.text is None:
+            return ours if ours and ours.moves and not ours.left else ERROR
+        if theirs.left and ours and ours.moves > theirs.moves:
+            return ours
+        if theirs.left and ask.vouch is not term and (untaken := self.untaken(term, key, ask, theirs)) is not True:
+            return ERROR if untaken is False else untaken
+        self.take(source, key, ask, theirs._replace(left=self.now(term)), False), source.seated.pop(key, None)
+        return self.commit(source, key, ALL)
+
     def answer(self, term, key, ask, first=ALL, second=ALL):
         """A row, WAIT, ERROR or nothing. `first` is who syncs the write after the request, and `second` the next."""
-        judge, carried, now = self.judge, None, self.judge.served[term.cell]
+        judge, replaced, now = self.judge, False, self.judge.served[term.cell]
         if not self.write(term, first) and not self.broken("unconfirmed"):
             return None
         row = term.folder.rows.get(key)
         if row and row.text and now - judge.asked[key, term.cell] > R + 2 and now - term.since > 2 * R + 4:
             judge.fail("overdue")
         judge.asked[key, term.cell] = now
-        if ask.origin not in (None, term.cell):  # a move
-            if not (source := next(filter(self.commits, self.leaders(ask.origin)), None)):
+        if ask.origin not in (None, term.cell) or (row and row.left and not self.broken("left-is-whole")):  # a move
+            if not (source := next(filter(self.commits, self.leaders(1 - term.cell)), None)):
                 return None
             if not (not self.broken("wait-before-fetch") or ask.vouch is term or self.clear(term, key, ask, row)):
                 judge.waited(ask.origin, key, ask.text, self.write(source))
                 return self.wait(term, key, ask, second)
-            if (carried := self.answer(source, key, ask)) in (None, WAIT):
-                return carried
-            source.seated.pop(key, None), self.hear(term.server, source.server.erasures)
-            row = term.folder.rows.get(key)
+            if (carried := self.fetch(term, source, key, ask)) in (None, WAIT):
+                return carried and self.wait(term, key, ask, second)
+            row = ours = term.folder.rows.get(key)
             if carried != ERROR:  # an old erasure reached one cell only
                 carried = carried._replace(old=None)
                 for each in judge.old_erasures:
                     each.spared.add(carried.born)
             if carried != ERROR and self.broken("erasures-renamed"):
                 carried = carried._replace(names=term.server.erasures)
-            if carried != ERROR and not self.erased(term.server, key, carried):
-                if row and self.broken("prefix-joined") and begins(carried.text, row.text):
-                    carried = carried._replace(engine=row.engine)
+            if carried == ERROR or self.erased(term.server, key, carried):
+                row = None
+            else:
+                row = row if row and not row.left else None
+                if ours and self.broken("prefix-joined") and begins(carried.text, ours.text):
+                    carried = carried._replace(engine=ours.engine)
                 if not (row and row.text and row.engine == carried.engine and begins(row.text, carried.text)):
-                    self.see("a move" + " into doubt" * term.lead.doubt + " replaced a copy" * bool(row))
+                    self.see("a move" + " into doubt" * term.lead.doubt + " replaced a copy" * bool(ours))
                     row = carried
+                replaced, moves = row is carried, max(carried.moves, ours.moves if ours else 0) + 1
+                row = row._replace(moves=moves, left=None)
+                judge.taken[row.born] = term.cell, now + R
         if not (why := self.clear(term, key, ask, row)):
             return self.wait(term, key, ask, second)
         if not row and why == "the line's age" and key in term.inherited and self.write(term):
@@ -424,10 +462,10 @@ class Fleet:
         if not begins(row and row.text, ask.text):
             return ERROR
         if not row or row.text is None:
-            if ask.origin == term.cell:
+            if ask.origin is not None and key in term.folder.rows:
                 return ERROR
-            row = self.made(term, key, ())
-        self.see(f"cleared by {why}"), self.take(term, key, ask, row, row is carried)
+            row = self.made(term, key, ())._replace(moves=old.moves + 1 if (old := term.folder.rows.get(key)) else 0)
+        self.see(f"cleared by {why}"), self.take(term, key, ask, row, replaced)
         term.seated[key] = ask.ticket
         return self.commit(term, key, second)
 

@@ -8,7 +8,8 @@ ALL = 31  # every server, as a set of bits
 WAIT, ERROR = "wait", "error"
 
 # `text` is None in a request that was saved without any. Only the judge reads `born` and `write`.
-Row = namedtuple("Row", "text rank stamp names engine born write old", defaults=[None])
+# `left` is the other cell's stamp as the copy was handed to it, and `moves` counts the cells that have taken it.
+Row = namedtuple("Row", "text rank stamp names engine born write old moves left", defaults=[None, 0, None])
 Old = namedtuple("Old", "line second progress")  # of a session, when its folder was converted
 Ask = namedtuple("Ask", "text vouch ticket origin")  # `text` stands for `position` and `text_hash`
 

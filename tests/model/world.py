@@ -99,6 +99,21 @@ class World(Fleet):
             [m for m in self.flying if m.key != key],
         )
 
+    def stray(self, rider):
+        """The app restarts in a cell that has handed its reply on, and asks again with no word of any other."""
+        phone = self.phones[key := self.keys[rider]]
+        term = self.term(1 - phone.cell, 0)
+        row = term and self.write(term) and term.folder.rows.get(key)
+        if row and row.left and phone.home == phone.cell:
+            home, longest = phone.home, dict(self.judge.longest)
+            self.move(rider), self.reopen(rider, 0)
+            phone.home = None
+            reply = self.ask(rider)
+            if isinstance(reply, Row) and self.judge.sound and len(reply.text) < longest.get(reply.born, 0):
+                self.judge.fail("short", key)
+            self.flying = [each for each in self.flying if each.key != key]  # a repeat might find no copy to follow
+            phone.home = home if phone.home is None else phone.home
+
     def reopen(self, rider, position):
         """The app restarts, and makes the same request from an earlier position."""
         phone = self.phones[self.keys[rider]]
@@ -359,7 +374,7 @@ class World(Fleet):
             has = begins(row and row.text, phone.text) and not any(
                 self.erased(s, key, row) for s in self.servers if row
             )
-            if has or dead is None:
+            if (has and (not (row and row.left) or self.judge.owed(key))) or dead is None:
                 self.judge.fail("starved")
             self.see("excused: a rider waits for the dead server, naming text that her cell lacks")
 
