@@ -1,10 +1,12 @@
 """Riders who have moved on, and whose new cell asks this one for their sessions.
 
-Only a serving primary answers. It first stops the reply, so that two cells never commit the same position. It then
-waits until its standbys have confirmed a later write, which a deposed primary never sees. The other servers keep the
-question for a moment, so that the winner of a failover answers as soon as it serves. Only the fleet file's
-candidates are asked, so they pass the question on to members that an edit of the file has left out. If the two
-primaries do not reach each other, the record's other servers carry the question and the answer.
+Only a serving primary answers. It first stops the reply and marks its copy as handed on (`engine.seating.trail`), so
+that two cells never commit the same position. It then waits until its standbys have confirmed that write, which a
+deposed primary never sees.
+
+The other servers keep the question for a moment, so that the winner of a failover answers as soon as it serves. Only
+the fleet file's candidates are asked, so they pass the question on to members that an edit of the file has left out. If
+the two primaries do not reach each other, the record's other servers carry the question and the answer.
 """
 
 from collections import deque
@@ -14,8 +16,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from draftcell.cell.service import Resources, Service
+from draftcell.engine.seating.trail import Fate, fate
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import OPERATOR, Fetch, Fetched
+from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched
 from draftcell.protocol.phone import Resume
 from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
@@ -45,26 +48,47 @@ class Departures:
             self.answer(service, now)
 
     def answer(self, service: Service, now: float) -> None:
-        while self._kept and service.session_manager.open:
+        while self._kept and service.session_manager.ready:
             until, sender, fetch = self._kept.popleft()
             if now <= until:
-                service.session_manager.moved_away(fetch.phone, fetch.session, now)
-                self._left(fetch.phone)
-                doubt = service.primary.doubt
-                sure = doubt.sure(fetch.phone, fetch.session, self._context.copy.table.get(fetch.session))
-                sure |= fetch.phone == OPERATOR  # a notice is named by its hash
-                if fetch.doubting or not sure:
-                    doubt.hold(fetch.phone, Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash), now)
-                service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch, sure))
+                answer = self._decide(service, fetch, now)
+                service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch, answer))
+
+    def _decide(self, service: Service, fetch: Fetch, now: float) -> Fetched:
+        """The rider is asking for the session, so its copy here is kept, whatever the answer."""
+        primary, session = service.primary, service.primary.table.owned(fetch.phone, fetch.session)
+        request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash)
+        answer = Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
+        found = fate(primary, fetch.phone, request, fetch.after) if fetch.after else Fate.TAKEN
+        notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's
+        sure = notice or primary.doubt.sure(fetch.phone, fetch.session, session)
+        if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
+            answer.doubted = True
+            primary.doubt.hold(fetch.phone, request, now)
+        elif found is not Fate.TAKEN:
+            answer.untaken = found is Fate.UNTAKEN
+            service.session_manager.migrations.call_off(fetch.phone, fetch.session)
+        elif session is not None:
+            if session.left not in (None, fetch.untaken):
+                answer.left = session.left
+            else:
+                answer.piece = replace(session.piece(0), touched=0, rank=(0, 0), left=None)  # those are this cell's
+                if not notice:
+                    service.session_manager.moved_away(fetch.phone, fetch.session, now)
+                    self._left(fetch.phone)
+                    rank = session.rank = primary.next_rank(session.rank)
+                    session.left = Departure(fetch.for_cell, fetch.clock, session.moves, len(session.tokens), rank)
+            service.scheduler.touch(session)
+        return answer
 
     def carry(self, answer: Fetched, asker: str, cell: int) -> None:
         self._context.send(asker, replace(answer, cell=cell, onward=None))
 
-    def _send(self, service: Service, sender: str, fetch: Fetch, sure: bool) -> None:
-        context, answer = self._context, Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
-        session, answer.doubted = context.copy.table.get(fetch.session), not sure
-        if sure and session is not None and session.head.phone == fetch.phone:
-            answer.piece = replace(session.piece(0), touched=0, rank=(0, 0))  # they mean nothing in another cell
+    def _send(self, service: Service, sender: str, fetch: Fetch, answer: Fetched) -> None:
+        context = self._context
+        if (session := context.copy.table.get(fetch.session)) is None:
+            answer.piece = None  # it may have been erased meanwhile
+        elif answer.piece is not None:
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
             own = [context.me.name] * (session.engine == self._resources.prefill.engine)
             answer.verifiers = [*own, *(helper.name for helper in service.engines.verifiers(session.engine))][:NAMED]

@@ -124,6 +124,16 @@ class Origin(Struct, array_like=True, frozen=True, gc=False):
     progress: Progress  # of the copy that held it
 
 
+class Departure(Struct, array_like=True, frozen=True, gc=False):
+    """A copy was handed to another cell (`engine.seating.trail`)."""
+
+    cell: Count
+    stamp: Stamp  # that cell's present second, as it asked
+    moves: Count  # of the copy
+    length: Count
+    rank: Rank  # which tells it from any other time that the copy was handed on
+
+
 class Piece(Struct, array_like=True, gc=False):
     """Part of a session, from position `start` to the sender's end. A piece that starts at 0 has the head."""
 
@@ -138,6 +148,8 @@ class Piece(Struct, array_like=True, gc=False):
     named: bytes = b""  # the ids of its owner's erasures that were known when the session was made
     origin: Origin | None = None
     engine: EngineId = NOBODY
+    moves: Count = 0  # how often a cell has taken the reply from another
+    left: Departure | None = None  # so this copy may be only the start of the reply
 
 
 class Version(Struct, array_like=True, frozen=True, gc=False):
@@ -403,7 +415,9 @@ class Fetch(Message):
     asker: str = ""  # if another server passed it on
     detour: bool = False  # the last one went unanswered, so standbys should carry this one and its answer
     text_hash: Hash | None = None  # the rider's
-    doubting: bool = False  # the asking cell is in doubt, so the rider may have to wait there
+    clock: Stamp = 0  # of the asking cell
+    after: Departure | None = None  # from another cell to this one, which the asker is following
+    untaken: Departure | None = None  # from this cell to one that never took the reply
 
 
 class Fetched(Message):
@@ -417,6 +431,8 @@ class Fetched(Message):
     onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
     doubted: bool = False  # it cannot tell what the rider was shown, so the rider must wait
     verifiers: list[str] = []  # a few servers that have the session's engine
+    left: Departure | None = None  # the reply has been handed on, so the asker must follow it
+    untaken: bool = False  # this cell never took it `after` that departure, and now never will
 
 
 class Reminder(Message):

@@ -33,6 +33,7 @@ if TYPE_CHECKING:
 
 WAITS_A_PHONE = 8
 MOST_WAITS = 8 * MAX_SEATS
+NEWCOMERS_PART = 1 / 2
 
 
 class Doubt:
@@ -117,7 +118,7 @@ class Doubt:
         if not self.missing or (copy and lines.line_of(table.cleared.get(name, 0)) == table.line):
             return True
         saved = {wait: second for wait, second in table.waits.items() if wait.session == name}
-        named = (wait for wait in waits.standing(saved) if wait.owner == owner(phone))
+        named = (wait for wait in waits.standing(saved) if wait.owner == owner(phone) and wait.position)
         return not self.left_s and all(copy and copy.begins_with(wait.position, wait.text_hash) for wait in named)
 
     def whole(self, session: Session) -> bool:
@@ -145,16 +146,22 @@ class Doubt:
         return names
 
     def hold(self, phone: str, request: Resume, now: float) -> None:
-        """The request must wait. The next write saves it, and it must not be told so before."""
+        """The request must wait. The next write saves it, and it must not be told so before.
+
+        Any newcomer waits at position 0, so those have room of their own, and less of it if the cell has no copy.
+        """
         table = self._table
         if self.missing:
             self._waiting[request.session] = now
-        if request.position and (self.missing or self._matched(request)):
-            wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
-            wait, marks = waits.begun(table.waits, wait, lines.marks_of(table.lines))
-            own = (each.owner == wait.owner and each.line == wait.line for each in table.waits)
-            if wait in table.waits or (len(table.waits) < MOST_WAITS and sum(own) < WAITS_A_PHONE):
-                table.meet_waits(dict.fromkeys((marks, wait), lines.second_of(table.clock)))
+        wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
+        wait, marks = waits.begun(table.waits, wait, lines.marks_of(table.lines))
+        if wait not in table.waits:
+            alike = [each for each in table.waits if bool(each.position) == bool(wait.position)]
+            own = sum(each.owner == wait.owner and each.line == wait.line for each in alike)
+            part = 1 if wait.position or table.owned(phone, wait.session) else NEWCOMERS_PART
+            if len(alike) >= part * MOST_WAITS or own >= part * WAITS_A_PHONE:
+                return
+        table.meet_waits(dict.fromkeys((marks, wait), lines.second_of(table.clock)))
 
     def _matched(self, named: Resume | Wait) -> bool:
         copy = self._table.get(named.session)

@@ -4,7 +4,7 @@ from array import array
 from dataclasses import dataclass
 
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.peer import Head, Origin, Piece, Rank, Version
+from draftcell.protocol.peer import Departure, Head, Origin, Piece, Rank, Version
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.converted import UNRANKED
 from draftcell.sessions.running_hash import EMPTY, hash_of
@@ -32,6 +32,8 @@ class Session:
     named: bytes = b""  # see `erasures`
     origin: Origin | None = None
     engine: int = NOBODY  # no other may give it a token. It changes only with the rank, and while there is no text.
+    moves: int = 0  # these two change only with the rank as well (`engine.seating.trail`)
+    left: Departure | None = None
     archived: Version | None = None  # what the archive holds of it
     hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
 
@@ -56,8 +58,13 @@ class Session:
         else:
             head, before = None, before if position == start else self.hash_at(start)
             self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
-        rank, named, origin = self.rank, self.named, self.origin
-        return Piece(self.id, self.touched, start, tokens, self.finish, head, before, rank, named, origin, self.engine)
+        marks = self.rank, self.named, self.origin, self.engine, self.moves, self.left
+        return Piece(self.id, self.touched, start, tokens, self.finish, head, before, *marks)
+
+    def start_over(self) -> None:
+        """This copy was handed on, the reply has expired since, and its rider asks anew. It needs a new rank."""
+        self.tokens, self.finish, self.hashed = array(TOKEN_TYPE), Finish.NOT_YET, (0, EMPTY)
+        self.moves, self.left = self.moves + 1, None
 
     def begins_with(self, length: int, text_hash: int | None) -> bool:
         """Whether that is the start of this reply. A phone that gives no hash is taken at its word."""
@@ -87,16 +94,21 @@ class Session:
         else:
             self.tokens, self.hashed = self.tokens[: piece.start] + array(TOKEN_TYPE, piece.tokens), (0, EMPTY)
         self.finish, self.rank, self.named, self.origin = piece.finish, piece.rank, piece.named, piece.origin
-        self.engine = piece.engine
+        self.engine, self.moves, self.left = piece.engine, piece.moves, piece.left
         return True
 
     def _takes_tail(self, piece: Piece) -> bool:
-        """An unfinished winner keeps a loser's further tokens. Ranks, and so dates, then never shorten a reply."""
+        """An unfinished winner keeps a loser's further tokens. Ranks, and so dates, then never shorten a reply.
+
+        It keeps none from before a move. They were handed on, so a later copy lacks them only if they have expired.
+        """
         ours, theirs = self.version, version_of(piece)
         short, long, finish = (
             (ours, theirs, self.finish) if ours.length < theirs.length else (theirs, ours, piece.finish)
         )
         if finish or short.length == long.length or short.rank <= long.rank:
+            return False
+        if self.moves > piece.moves if short is ours else piece.moves > self.moves:
             return False
         if piece.start > ours.length or self.contradicts(piece):
             return False
@@ -106,6 +118,8 @@ class Session:
             self.finish = piece.finish
         else:
             self.named, self.origin = piece.named, piece.origin
+        if piece.moves > self.moves or (piece.moves == self.moves and short is theirs):
+            self.moves, self.left = piece.moves, piece.left
         return True
 
     def _yields_to(self, piece: Piece) -> bool:

@@ -63,6 +63,11 @@ class Table:
             session = next(self._read([piece]), None)
         return session
 
+    def owned(self, phone: str, session_id: bytes) -> Session | None:
+        """Another phone's session counts as none, or an answer would show that it exists."""
+        session = self.get(session_id)
+        return session if session is not None and session.head.phone == phone else None
+
     def open(self, session_id: bytes, head: Head) -> Session:
         session = self.sessions[session_id] = Session(session_id, head, array(TOKEN_TYPE), Finish.NOT_YET, self.clock)
         session.named = self.erasures.named(head.phone)
@@ -289,5 +294,5 @@ class Table:
 
 def session_of(piece: Piece, head: Head) -> Session:
     tokens = array(TOKEN_TYPE, piece.tokens)
-    marks = piece.rank, piece.named, piece.origin, piece.engine
+    marks = piece.rank, piece.named, piece.origin, piece.engine, piece.moves, piece.left
     return Session(piece.session, head, tokens, piece.finish, piece.touched, *marks)

@@ -12,34 +12,34 @@ from math import inf
 from msgspec.structs import replace
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.seat import Seat
-from draftcell.protocol.peer import OPERATOR, Fetch, Fetched, Piece
+from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Piece
 from draftcell.protocol.phone import Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.session import TOKEN_BYTES, Session
+from draftcell.sessions.session import TOKEN_BYTES
 
 
-def _overrules(resume: Resume, theirs: Piece, ours: Session, seat: Seat | None) -> bool:
-    """Whether the old cell's text replaces another that this cell has from an earlier visit.
+def _overrules(resume: Resume, theirs: Piece) -> bool:
+    """Whether the old cell's text replaces another that this cell began for the same request, and never handed on.
 
-    The phone's hash decides if it fits only one. Otherwise the cell that served the rider last does. That is the old
-    one, unless the phone has repeated a move that this cell has already taken, whose acks may be on their way.
+    The phone's hash decides if it fits only one. Otherwise the cell that served the rider last does.
     """
     shown = theirs.tokens[: resume.position * TOKEN_BYTES]
-    fits_theirs = len(shown) == resume.position * TOKEN_BYTES and resume.text_hash in (None, hash_of(shown))
-    repeated = seat is not None and seat.session is ours and seat.from_cell == resume.from_cell
-    return fits_theirs and not (repeated and ours.begins_with(resume.position, resume.text_hash))
+    return len(shown) == resume.position * TOKEN_BYTES and resume.text_hash in (None, hash_of(shown))
 
 
 @dataclass
 class Migration:
-    number: int
     connection: PhoneConnection
     resume: Resume
-    until: float
     ask: Ask | None = None  # if what is fetched is the notice that this request marks
+    anew: Callable[[float], None] | None = None  # begins the session, if its phone has sent the whole request
+    cell: int = 0  # that is being asked
+    after: Departure | None = None  # which led there
+    behind: int = 0  # the cell whose copy has that departure
+    number: int = 0
+    until: float = 0.0
 
     @property
     def owner(self) -> str:
@@ -61,24 +61,60 @@ class Migrations:
         """The other cell that last served it, if one did."""
         return None if resume.from_cell == self.cell else resume.from_cell
 
-    def fetch(
-        self, connection: PhoneConnection, resume: Resume, now: float, doubting: bool, ask: Ask | None = None
+    def fetch(self, migration: Migration, now: float) -> bool:
+        """From the cell that its request names. Like the next two, it is False if there is no such cell to ask."""
+        origin = self.origin(migration.resume)
+        return origin is not None and self._ask(migration, origin, now)
+
+    def follow(self, migration: Migration, behind: int, left: Departure, now: float) -> bool:
+        """The copy in the cell `behind` has been handed on."""
+        migration.behind = behind
+        return self._ask(migration, left.cell, now, after=left)
+
+    def turn_back(self, migration: Migration, behind: int, untaken: Departure, now: float) -> bool:
+        """The copy in the cell `behind` was handed on, and never taken."""
+        return self._ask(migration, behind, now, untaken=untaken)
+
+    def _ask(
+        self,
+        migration: Migration,
+        cell: int,
+        now: float,
+        after: Departure | None = None,
+        untaken: Departure | None = None,
     ) -> bool:
-        """False if there is no other cell to ask. One that the fleet file lacks may return, until its copies go."""
-        if (origin := self.origin(resume)) is None:
-            return False
-        holders = self._holders(origin)
-        connection.origin_missed_at = inf if holders else min(connection.origin_missed_at, now)
-        if now > connection.origin_missed_at + self._context.copy.retention_s:
-            return False
-        until = now + ABSENT_S + self._context.longest_round_trip_s(holders)
-        migration = Migration(next(self._numbers), connection, resume, until, ask)
+        """A cell that the fleet file lacks may return, until its copies go."""
+        context, connection, resume, holders = (
+            self._context,
+            migration.connection,
+            migration.resume,
+            self._holders(cell),
+        )
+        self.cancel(connection)
+        if not holders:
+            connection.origin_missed_at = min(connection.origin_missed_at, now)
+            if now > connection.origin_missed_at + context.copy.retention_s:
+                return False
+        migration.cell, migration.after, migration.number = cell, after, next(self._numbers)
+        migration.until = now + ABSENT_S + context.longest_round_trip_s(holders)
         self._migrations[migration.number] = self._by_connection[connection] = migration
-        fetch = Fetch(origin, resume.session, self.cell, migration.owner, migration.number, resume.position)
-        fetch.text_hash, fetch.doubting = resume.text_hash, doubting
+        fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
+        fetch.text_hash, fetch.clock = resume.text_hash, context.copy.table.clock
         for name in holders:
-            self._context.send(name, replace(fetch, detour=connection.move_overdue))
+            context.send(name, replace(fetch, detour=connection.move_overdue, after=after, untaken=untaken))
         return True
+
+    def call_off(self, phone: str, session: bytes) -> None:
+        """Another cell is about to go on with the reply, so an answer that is on its way here is out of date."""
+        for migration in self._migrations.values():
+            if (migration.owner, migration.resume.session) == (phone, session):
+                migration.until = -inf
+
+    def call_off_asks(self) -> None:
+        """Their prompts may quote what has just been erased. A phone that still wants a reply asks again."""
+        for migration in self._migrations.values():
+            if migration.anew:
+                migration.until = -inf
 
     def cancel(self, connection: PhoneConnection) -> None:
         if (migration := self._by_connection.pop(connection, None)) is not None:
@@ -87,30 +123,37 @@ class Migrations:
     def answered(self, fetched: Fetched) -> Migration | None:
         """The migration, if this answer settles it."""
         migration = self._migrations.get(fetched.migration)
-        if migration is None:
+        if migration is None or migration.until == -inf:
             return None
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
         self.cancel(migration.connection)
+        if not fetched.left:
+            migration.connection.origin_missed_at = inf
         return migration
 
-    def guesses(self, resume: Resume, piece: Piece, seat: Seat | None) -> bool:
+    def guesses(self, resume: Resume, piece: Piece) -> bool:
         """Whether `news` would replace a text that the phone's hash fits too. Only a current request may do that."""
         session = self._context.copy.table.get(resume.session)
-        if session is None or not session.contradicts(piece):
+        if session is None or session.left or not session.contradicts(piece):
             return False
-        return session.begins_with(resume.position, resume.text_hash) and _overrules(resume, piece, session, seat)
+        return session.begins_with(resume.position, resume.text_hash) and _overrules(resume, piece)
 
-    def news(self, resume: Resume, piece: Piece, seat: Seat | None) -> Piece | None:
-        """The old cell's copy, if it should take the place of this cell's. `seat` is the phone's, here."""
-        session = self._context.copy.table.get(resume.session)
-        if session is None or not (piece.tokens and session.contradicts(piece)):
-            return piece if session is None or len(piece.tokens) > len(session.tokens) * TOKEN_BYTES else None
-        theirs = _overrules(resume, piece, session, seat)
+    def news(self, resume: Resume, piece: Piece) -> Piece | None:
+        """What this cell should hold from now on, if it takes the reply."""
+        if (session := self._context.copy.table.get(resume.session)) is None:
+            return replace(piece, moves=piece.moves + 1)
+        moves = max(session.moves, piece.moves) + 1
+        if not (piece.tokens and session.contradicts(piece)):
+            if len(piece.tokens) > len(session.tokens) * TOKEN_BYTES:
+                return replace(piece, moves=moves)
+            taken = session.moves > piece.moves and not session.left
+            return None if taken else replace(session.piece(0), moves=moves, left=None)
+        theirs = session.left is not None or _overrules(resume, piece)
         kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
         if session.engine == piece.engine:
             self._context.differed(f"cell {resume.from_cell}", session.id, kept)
-        return piece if theirs else None
+        return replace(piece, moves=moves) if theirs else None
 
     def overdue(self, now: float) -> list[Migration]:
         late = [migration for migration in self._migrations.values() if now > migration.until]

@@ -55,7 +55,6 @@ class Seat:
     retaken_at: float = -inf  # when a link last took it over, with a reply unfinished
     inherited_reply: bool = False  # the last primary had begun a reply to its phone, and not ended it
     inherited_end: bool = False  # or had ended it, so that it is owed its last ack at most
-    from_cell: int | None = None  # that the attached link brought its session from
     staff: bool = False
     cached: int = 0  # tokens of its prompt that were not prefilled for it
     ticket: int = 0
@@ -89,7 +88,7 @@ class Seat:
     def follow(self, connection: PhoneConnection, resume: Resume, until: float) -> None:
         """Its acks now answer that request."""
         self.connection = connection
-        self.ticket, self.sent, self.from_cell, self.until = resume.ticket, resume.position, resume.from_cell, until
+        self.ticket, self.sent, self.until = resume.ticket, resume.position, until
         if isinstance(resume, Handed):
             self.sent = 0
 
@@ -99,7 +98,7 @@ class Seat:
 
     def detach(self) -> None:
         self._move(KEPT)
-        self.connection = self.from_cell = None
+        self.connection = None
 
     def _move(self, state: State) -> None:
         if state not in NEXT[self.state]:

@@ -16,14 +16,15 @@ from draftcell.engine.seating.composer import Composer, MissingTextError, Unknow
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S, Contests
 from draftcell.engine.seating.holds import Holds
-from draftcell.engine.seating.migration import Migrations
+from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
+from draftcell.engine.seating.trail import Fate, fate
 from draftcell.engine.seating.vetting import Vetting
 from draftcell.models.base import UNVETTED
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
-from draftcell.protocol.peer import Fetched, Head
+from draftcell.protocol.peer import Departure, Fetched, Head, Piece
 from draftcell.protocol.phone import (
     Alive,
     Ask,
@@ -48,6 +49,7 @@ ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
 OTHER_CELL = "another cell has asked for this session; resume it if the phone is still here"
 MAYBE_LATE = "two cells have different texts for this session; resume it again if the phone is still here"
+EXPIRING = "the cell is about to drop its expired sessions"
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 OTHER_TOKENIZER = "the phone's tokenizer is not the one that this cell's model uses; find the station again"
 OTHER_MODEL = "this request was answered by a model with another tokenizer; ask with a new seed"
@@ -79,7 +81,7 @@ class SessionManager:
         self._reserves = scheduler.controller.reserves
         self._table = scheduler.primary.table
         self._doubt = scheduler.primary.doubt
-        self._migrations = migrations
+        self.migrations = migrations
         self._contests = Contests()
         self._holds = Holds()
         self._composer = composer
@@ -95,6 +97,11 @@ class SessionManager:
         self._vetting = Vetting(scheduler.verifier)
         self._closing = False
         self._review_at = 0.0
+
+    @property
+    def ready(self) -> bool:
+        """Whether its sessions may be used. Requests wait at several steps, so each use checks this anew."""
+        return self.open and not self._scheduler.primary.ageing.closing
 
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         self._seats.heard_at = now
@@ -166,12 +173,13 @@ class SessionManager:
         for connection, message in (deferred | self._holds.due(now)).items():
             self._request(connection, message, now)
         self.starts.advance(now)
-        for migration in self._migrations.overdue(now):
+        for migration in self.migrations.overdue(now):
             connection, resume = migration.connection, migration.resume
             if migration.ask:
                 self._ask(connection, migration.ask, now, fetched=True)
             else:
-                self._refuse(connection, resume.ticket, (0, f"cell {resume.from_cell} has not answered yet"), now)
+                self._doubt.hold(connection.phone, resume, now)
+                self._refuse(connection, resume.ticket, (0, f"cell {migration.cell} has not answered yet"), now)
         if now >= self._review_at:
             self._review_at = now + HEARTBEAT_S
             self._admission.review(now)
@@ -216,6 +224,8 @@ class SessionManager:
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is None or seat.session is not session:
                 continue
+            if session.left:
+                self.moved_away(seat.phone, session.id, now)
             if session.rank[2:]:  # the tail that it has taken may now be shown
                 session.rank = self._scheduler.primary.next_rank(session.rank)
                 self._scheduler.touch(session)
@@ -239,6 +249,7 @@ class SessionManager:
         """Erased sessions are about to be dropped, so stop serving them, and write whatever is waiting."""
         for link in [link for link, (request, _) in self._holds.requests.items() if isinstance(request, Ask)]:
             self._withdraw(link)  # another try would save its prompt anew. A phone that still wants it asks again.
+        self.migrations.call_off_asks()
         self._deferred |= self._vetting.asks  # they may quote what is erased, so they are composed again
         self._vetting.asks.clear()
         for seat in list(self._seats.by_phone.values()):
@@ -250,6 +261,7 @@ class SessionManager:
 
     def moved_away(self, phone: str, session_id: bytes, now: float) -> None:
         """Another cell is about to go on with the reply. A phone that is still here keeps its seat, and resumes."""
+        self.migrations.call_off(phone, session_id)
         seat = self._seats.by_phone.get(phone)
         if seat is not None and seat.connection is not None and seat.session and seat.session.id == session_id:
             if not seat.session.finish:
@@ -258,7 +270,7 @@ class SessionManager:
 
     def fetched(self, answer: Fetched, now: float) -> None:
         """Only what the rider's old cell saved is taken, never the phone's word."""
-        if (migration := self._migrations.answered(answer)) is None:
+        if (migration := self.migrations.answered(answer)) is None:
             return
         connection, resume = migration.connection, migration.resume
         if migration.ask:
@@ -268,16 +280,47 @@ class SessionManager:
             return
         if answer.doubted:
             self._hold(connection, resume, now)
-            return
-        seat = self._seats.by_phone.get(connection.phone)
-        theirs, table = answer.piece, self._table
-        if theirs is not None and table.erased(connection.phone, theirs):
-            theirs = None
-        guessing = theirs and self._migrations.guesses(resume, theirs, seat)
-        if guessing and not self._contests.current(connection, resume.session):
+        elif not self.ready:
+            self._refuse(connection, resume.ticket, (0, EXPIRING), now)
+        elif answer.left:
+            self._follow(migration, migration.cell, answer.left, now)
+        elif answer.untaken and migration.after:
+            self._turn_back(migration, migration.behind, migration.after, now)
+        elif answer.piece is None or self._table.erased(connection.phone, answer.piece):
+            self._arrive(migration, now, gone_there=True)
+        else:
+            self._engines.hear_of(answer.piece.engine, answer.verifiers)
+            self._take(migration, answer.piece, now)
+
+    def _follow(self, migration: Migration, behind: int, left: Departure, now: float) -> None:
+        """The copy in the cell `behind` was handed on, perhaps to this one."""
+        connection, resume = migration.connection, migration.resume
+        if left.cell != self.migrations.cell:
+            if not self.migrations.follow(migration, behind, left, now):
+                self._arrive(migration, now, gone_there=True)
+        elif (found := fate(self._scheduler.primary, connection.phone, resume, left)) is Fate.UNKNOWN:
+            self._hold(connection, resume, now)
+        elif found is Fate.UNTAKEN:
+            self._turn_back(migration, behind, left, now)
+        else:
+            self._arrive(migration, now, gone_there=found is Fate.EXPIRED)
+
+    def _turn_back(self, migration: Migration, behind: int, untaken: Departure, now: float) -> None:
+        if behind != self.migrations.cell:
+            if not self.migrations.turn_back(migration, behind, untaken, now):
+                self._arrive(migration, now, gone_there=True)
+        elif (ours := self._table.get(migration.resume.session)) is not None and ours.left == untaken:
+            self._take(migration, ours.piece(0), now)
+        else:
+            self._arrive(migration, now)
+
+    def _take(self, migration: Migration, theirs: Piece, now: float) -> None:
+        """That is the whole reply, and no other cell will go on with it."""
+        connection, resume, table = migration.connection, migration.resume, self._table
+        if self.migrations.guesses(resume, theirs) and not self._contests.current(connection, resume.session):
             self._send(connection, Wait(resume.ticket, reason=MAYBE_LATE))  # until its phone repeats it
             return
-        if piece := theirs and self._migrations.news(resume, theirs, seat):
+        if piece := self.migrations.news(resume, theirs):
             if not self._doubt.allows(connection.phone, resume, session_of(piece, piece.head) if piece.head else None):
                 self._hold(connection, resume, now)
                 return
@@ -287,17 +330,25 @@ class SessionManager:
             table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
             self.adopted(Adopted([piece], replaced), now)
-        if theirs is not None and (session := table.get(resume.session)) is not None:
-            self._engines.hear_of(theirs.engine, answer.verifiers)
+        if (session := table.get(resume.session)) is not None:
             connection.account.moved_in(session, now)
-        self._resume(connection, resume, now, gone_there=theirs is None)
+            if piece:
+                self._doubt.clear(session)
+        self._arrive(migration, now)
+
+    def _arrive(self, migration: Migration, now: float, gone_there: bool = False) -> None:
+        """No other cell has any more of the reply."""
+        if gone_there and migration.anew:
+            migration.anew(now)
+        else:
+            self._resume(migration.connection, migration.resume, now, migration.anew, gone_there)
 
     def _inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
         self.inherited = True
         age_s, seats = self._table.age_s, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
-        recent = self._table.recent(int(SEAT_KEPT_S))
+        recent = [session for session in self._table.recent(int(SEAT_KEPT_S)) if not session.left]
         left_out: dict[str, bytes] = {}
         for session in sorted(recent, key=lambda session: (bool(session.finish), age_s(session.touched))):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
@@ -357,16 +408,15 @@ class SessionManager:
         seat = self._seats.by_phone.get(connection.phone)
         if isinstance(message, Resume) or (seat and seat.has_answered(message)):
             self._holds.requests.setdefault(connection, (message, now))
-        moved = isinstance(message, Resume) and self._migrations.origin(message) is not None
-        ready = self.open and not self._scheduler.primary.ageing.closing
-        ready &= self._engines.known or (isinstance(message, Resume) and message.position > 0)
+        moved = isinstance(message, Resume) and self.migrations.origin(message) is not None
+        ready = self.ready and (self._engines.known or (isinstance(message, Resume) and message.position > 0))
         if not ready or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
         elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif isinstance(message, Ask):
             self._ask(connection, message, now)
-        elif not self._migrations.fetch(connection, message, now, bool(self._doubt.missing)):
+        elif not self.migrations.fetch(Migration(connection, message), now):
             self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float, fetched: bool = False) -> None:
@@ -375,7 +425,7 @@ class SessionManager:
         except MissingTextError as error:
             if isinstance(error, UnknownNoticeError) and not fetched:
                 wanted = Resume(ask.ticket, error.name, 0, from_cell=error.cell)
-                if self._migrations.fetch(connection, wanted, now, doubting=False, ask=ask):
+                if self.migrations.fetch(Migration(connection, wanted, ask), now):
                     return
             self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
@@ -391,12 +441,27 @@ class SessionManager:
         for connection, ask, request, objection in self._vetting.finished(now):
             self._open(connection, ask, request, objection, now)
 
-    def _open(self, connection: PhoneConnection, ask: Ask, request: Request, objection: str, now: float) -> None:
-        """An objection stops only a new session. One that is saved has tokens to give, and may go on at a helper."""
+    def _open(
+        self,
+        connection: PhoneConnection,
+        ask: Ask,
+        request: Request,
+        objection: str,
+        now: float,
+        ended: Departure | None = None,
+    ) -> None:
+        """An objection stops only a new session. One that is saved has tokens to give, and may go on at a helper.
+
+        The trail from the departure that has `ended` leads to no copy, so that reply has expired.
+        """
+        if not self.ready:
+            self._deferred[connection] = ask
+            return
         name = self._composer.session_id(connection.phone, request)
         resume = Resume(ask.ticket, name, 0, vouch=ask.vouch)
-        if (session := self._table.get(name)) is not None:
-            self._resume(connection, resume, now, new=not session.tokens)
+        if (session := self._table.get(name)) is not None and not (ended and session.left == ended):
+            anew = partial(self._open, connection, ask, request, objection, ended=session.left)
+            self._resume(connection, resume, now, anew)
             return
         if objection == UNVETTED:
             self._send(connection, Refuse(ask.ticket, int(RETRY_S * 1000), objection))
@@ -431,7 +496,11 @@ class SessionManager:
                 self._free(seat, now)
             self._refuse(connection, ask.ticket, refusal, now)
             return
-        session = self._table.open(name, Head(connection.phone, request))
+        if session is None:
+            session = self._table.open(name, Head(connection.phone, request))
+        else:
+            self.adopted(Adopted([], [session]), now)
+            session.start_over()
         session.engine = engine.identity
         self._seat(connection, resume, session, now, new=True)
 
@@ -445,49 +514,76 @@ class SessionManager:
         return unobeyed(request, engine.obeys)
 
     def _resume(
-        self, connection: PhoneConnection, resume: Resume, now: float, new: bool = False, gone_there: bool = False
+        self,
+        connection: PhoneConnection,
+        resume: Resume,
+        now: float,
+        anew: Callable[[float], None] | None = None,
+        gone_there: bool = False,
     ) -> None:
-        """A `new` session is one whose phone is still asking, and so has not been admitted.
+        """`anew` begins the session, if its phone has sent the whole request.
 
-        One that is `gone_there` has expired in the cell that it came from. What this cell has is from an earlier visit.
+        One that is `gone_there` has expired in the cell that it came from, so a copy here counts only if it was taken.
         """
+        if not self.ready:
+            self._unread[connection] = partial(self._resume, connection, resume, anew=anew, gone_there=gone_there)
+            return
         session = self._composer.owned(connection.phone, resume.session)
-        if not self._doubt.allows(connection.phone, resume, session):
+        if gone_there and session is not None and (session.left or not session.moves):
+            session = None
+        if session is not None and session.left:
+            self._keep(resume, session, now)
+            self._follow(Migration(connection, resume, anew=anew), self.migrations.cell, session.left, now)
+        elif not self._doubt.allows(connection.phone, resume, session):
             self._hold(connection, resume, now)
-        elif session is not None and session.begins_with(resume.position, resume.text_hash):
-            request, ticket = session.head.request, resume.ticket
-            if not self._at_hand(session):
-                self._unread[connection] = partial(self._resume, connection, resume, new=new)
-                return
-            if self._contested(connection, ticket, session, now):
-                return
-            if self._overdrawn(connection, ticket, session.id, request, now):
-                return
-            engine = None if session.tokens else self._engines.choose(connection.tokenizer)
-            engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
-            if not readable(engine_id, connection.tokenizer):
-                self._scheduler.outbox.post(connection, Error(ticket, "bad_request", OTHER_MODEL))
-                return
-            if not session.finish and self._engines.lost(engine_id, now):
-                self._scheduler.show(connection, resume, session, now)
-                self._refuse(connection, ticket, (RETRY_S, NO_ENGINE), now)
-                return
-            seat = self._seats.by_phone.get(connection.phone)
-            while seat is None and not new and self._seats.crowded(self._room.for_resumes()):
-                if not self._free_overstayed(connection.phone, now):
-                    break
-            # A seat that has had no session here was inherited, and the last primary had found room for its reply.
-            has_room = session.finish or (seat is not None and seat.session is None and not new)
-            if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
-                self._refuse(connection, resume.ticket, refusal, now)
-            elif not has_room and (limit := self._make_room(session, now, new)):
-                self._refuse(connection, resume.ticket, (RETRY_RESUME_S, limit.value), now)
-            else:
-                if engine_id != session.engine:  # with its new rank
-                    session.engine, session.tokens = engine_id, session.tokens[:]
-                self._seat(connection, resume, session, now, new)
-        else:
-            self._scheduler.outbox.post(connection, _missing(resume, session, gone_there))
+        elif session is None or not session.begins_with(resume.position, resume.text_hash):
+            self._scheduler.outbox.post(connection, _missing(resume, session))
+        elif not self._at_hand(session):
+            self._keep(resume, session, now)
+            self._unread[connection] = partial(self._resume, connection, resume, anew=anew)
+        elif not self._go_on(connection, resume, session, now, new=bool(anew) and not session.tokens):
+            self._keep(resume, session, now)
+
+    def _go_on(self, connection: PhoneConnection, resume: Resume, session: Session, now: float, new: bool) -> bool:
+        """False if it gets no seat, and has been told why. A `new` session is one that has not been admitted."""
+        request, ticket = session.head.request, resume.ticket
+        if self._contested(connection, ticket, session, now):
+            return False
+        if self._overdrawn(connection, ticket, session.id, request, now):
+            return False
+        engine = None if session.tokens else self._engines.choose(connection.tokenizer)
+        engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
+        if not readable(engine_id, connection.tokenizer):
+            self._scheduler.outbox.post(connection, Error(ticket, "bad_request", OTHER_MODEL))
+            return False
+        if not session.finish and self._engines.lost(engine_id, now):
+            self._scheduler.show(connection, resume, session, now)
+            self._refuse(connection, ticket, (RETRY_S, NO_ENGINE), now)
+            return False
+        seat = self._seats.by_phone.get(connection.phone)
+        while seat is None and not new and self._seats.crowded(self._room.for_resumes()):
+            if not self._free_overstayed(connection.phone, now):
+                break
+        # A seat that has had no session here was inherited, and the last primary had found room for its reply.
+        has_room = session.finish or (seat is not None and seat.session is None and not new)
+        if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
+            self._refuse(connection, ticket, refusal, now)
+            return False
+        if not has_room and (limit := self._make_room(session, now, new)):
+            self._refuse(connection, ticket, (RETRY_RESUME_S, limit.value), now)
+            return False
+        if engine_id != session.engine:  # with its new rank
+            session.engine, session.tokens = engine_id, session.tokens[:]
+        self._seat(connection, resume, session, now, new)
+        return True
+
+    def _keep(self, resume: Resume, session: Session, now: float) -> None:
+        """A phone that is asking for its reply is using it. A copy that may be short keeps its stamp all the same."""
+        if not self._doubt.whole(session):
+            self._doubt.hold(session.head.phone, resume, now)
+        elif session.touched != self._table.clock:
+            self._scheduler.touch(session)
+            self._scheduler.outbox.flush_soon(now)
 
     def _hold(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
         """The phone is told of a doubt only once its request is saved."""
@@ -634,7 +730,7 @@ class SessionManager:
         self._deferred.pop(connection, None)
         self._unread.pop(connection, None)
         self._vetting.asks.pop(connection, None)
-        self._migrations.cancel(connection)
+        self.migrations.cancel(connection)
 
     def _vacate(self, seat: Seat, now: float) -> None:
         if seat.running:
@@ -650,9 +746,9 @@ class SessionManager:
         self._seats.free(seat, now)
 
 
-def _missing(resume: Resume, session: Session | None, gone_there: bool) -> Error:
+def _missing(resume: Resume, session: Session | None) -> Error:
     """These are final, since a primary that serves has every token that was shown."""
-    if session is None or (gone_there and resume.position > len(session.tokens)):
+    if session is None:
         return Error(resume.ticket, "unknown_session", "this phone has no such session, or it has expired")
     if resume.position <= len(session.tokens):
         return Error(resume.ticket, "text_differs", OTHER_TEXT)

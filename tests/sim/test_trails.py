@@ -1,0 +1,130 @@
+"""A copy that a move left behind is only a prefix. Engines waver, so a position that is made twice shows."""
+
+from itertools import product
+
+import pytest
+from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
+from simulated import LONG, Probe
+
+from draftcell.protocol import phone as wire
+
+
+def visit(sim, cell, shown, from_cell):
+    probe = resume(Probe(sim, cell=cell), shown, from_cell)
+    sim.run_for(1)
+    assert probe.tokens()
+    return shown + leave(sim, probe)
+
+
+def moved(sim):
+    early = leave(sim, begin(sim))
+    return early, visit(sim, 4, early, from_cell=0)
+
+
+def never_taken(sim):
+    """Cell 0 hands the reply to cell 4, and its answer is lost."""
+    early = leave(sim, begin(sim))
+    heal = sim.faults.cut(list(product(WEST, EAST)))
+    unheard = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.3)
+    assert not leave(sim, unheard)
+    heal()
+    sim.run_for(3)
+    assert sim.primary(0).node.copies[0].table.get(SESSION).left
+    return early
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "power_cut"])
+@pytest.mark.parametrize("by", ["ask", "resume"])
+def test_the_first_cell_gives_the_whole_reply_to_a_phone_that_names_no_other(by, fault):
+    sim = fleet()
+    shown = visit(sim, 2, moved(sim)[1], from_cell=4)
+    if fault:
+        sim.faults.inject(fault)()
+        sim.run_for(5)
+    again = Probe(sim)
+    again.ask(LONG) if by == "ask" else resume(again, [])
+    sim.run_for(1)
+    assert again.all(wire.Ack)[0].tokens[: len(shown)] == shown
+    shown = leave(sim, again)
+    assert visit(sim, 2, shown[:3], from_cell=0)[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("cell", [2, 4])
+def test_a_phone_that_names_an_earlier_cell_gets_the_whole_reply(cell):
+    sim = fleet()
+    early, shown = moved(sim)
+    assert visit(sim, cell, early, from_cell=0)[: len(shown)] == shown
+
+
+def test_a_copy_that_was_handed_on_is_not_served_while_the_next_cell_is_silent():
+    sim = fleet()
+    early, _ = moved(sim)
+    part(sim)
+    back = resume(Probe(sim), early)
+    assert "cell 4 has not answered" in back.wait_for(wire.Wait).reason
+    assert not back.all(wire.Admit | wire.Error)
+
+
+@pytest.mark.parametrize("cell", [0, 2, 4])
+def test_a_reply_that_the_next_cell_never_took_goes_on_anywhere(cell):
+    sim = fleet()
+    visit(sim, cell, never_taken(sim), from_cell=0)
+
+
+def expired_only_in_its_last_cell():
+    sim = fleet(retention_s=15)
+    early, shown = moved(sim)
+    wake = sim.faults.inject_into("pause", [sim.machines[name] for name in WEST])
+    sim.run_for(10)
+    wake()
+    sim.run_until(lambda: sim.primary(4).node.copies[4].table.get(SESSION) is None, 15, "the reply to expire")
+    assert 0 < len(held(sim, 0)) < len(shown)
+    return sim, early
+
+
+@pytest.mark.parametrize(("cell", "from_cell"), [(0, None), (0, 4), (4, 0), (2, 0)])
+def test_a_reply_that_has_expired_in_its_last_cell_is_not_resumed_from_an_earlier_one(cell, from_cell):
+    sim, early = expired_only_in_its_last_cell()
+    for tokens in ([], early):
+        assert resume(Probe(sim, cell=cell), tokens, from_cell).wait_for(wire.Error).code == "unknown_session"
+
+
+def test_asking_for_such_a_reply_starts_it_over_on_every_copy():
+    sim, early = expired_only_in_its_last_cell()
+    start = sim.faults.kill(next(each for each in sim.members(0) if each is not sim.primary()))
+    sim.run_for(0.5)
+    sim.watch.excuse(SESSION)  # cell 0 gives up text that it acknowledged
+    (again := Probe(sim)).ask(LONG)
+    sim.run_until(again.tokens, 1, "a first token", step_s=0.002)
+    assert len(shown := leave(sim, again)) < len(early)
+    start()
+    sim.run_for(3)
+    sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    assert held(sim, 0)[: len(shown)] == shown and len(held(sim, 0)) < len(early)
+
+
+def test_a_reply_is_kept_while_its_rider_waits_for_answers_that_are_lost(monkeypatch):
+    sim = fleet(retention_s=15)
+    early, waiting = leave(sim, begin(sim)), Probe(sim, cell=4)
+    with monkeypatch.context() as lossy:
+        lossy.setattr(sim.primary(4).node.cells[4].service.session_manager, "fetched", lambda *_: None)
+        for _ in range(12):
+            resume(waiting, early, from_cell=0)
+            sim.run_for(2)
+    assert not waiting.all(wire.Admit | wire.Error)
+    assert resume(waiting, early, from_cell=0).wait_for(wire.Ack).position == len(early)
+
+
+def test_a_cell_that_says_it_never_took_a_reply_does_not_take_it_from_a_late_answer(monkeypatch):
+    sim, late = fleet(), []
+    early, manager = leave(sim, begin(sim)), sim.primary(4).node.cells[4].service.session_manager
+    with monkeypatch.context() as slow:
+        slow.setattr(manager, "fetched", lambda answer, now: late.append(answer))
+        given_up = resume(Probe(sim, cell=4), early, from_cell=0)
+        sim.run_until(lambda: late, 1, "cell 0's answer", step_s=0.002)
+        resume(Probe(sim), early).wait_for(wire.Ack)
+    manager.fetched(late[0], sim.primary(4).node.cells[4].context.clock.time())
+    assert not given_up.all(wire.Admit)
+    assert sim.primary(4).node.copies[4].table.get(SESSION) is None
