@@ -126,17 +126,13 @@ def test_a_phone_that_has_another_text_is_told_so_and_its_session_stays():
 
 @pytest.mark.parametrize("says_hash", [True, False])
 def test_a_rider_who_comes_back_gets_the_text_that_it_was_shown_elsewhere(says_hash):
-    """A late resume makes the first cell go on after the second has fetched the reply, so the two differ."""
+    """The rider never hears the first cell admit it, and asks at the second too, so the two differ."""
     sim = wavering(1, 1)
-    first = Probe(sim)
-    first.ask(LONG)
-    sim.run_for(1)
-    shown = first.tokens()
-    second = resume(sim, shown, cell=1, from_cell=0)
-    first.wait_for(wire.Wait)
-    first.resume(LONG, len(shown))
+    first, second = Probe(sim), Probe(sim, cell=1)
+    first.send(wire.Ask(1, LONG))
+    second.send(wire.Ask(1, LONG))
     sim.run_for(2)
-    shown += second.tokens()
+    shown = second.tokens()
     second.send(wire.Leave())
     first.send(wire.Leave())
     sim.run_for(0.1)

@@ -57,14 +57,12 @@ def leave(sim, probe):
 
 
 def diverge(sim):
-    """The rider moves to cell 4, and a resume that TCP delivers late makes cell 0 go on too."""
+    """The rider never hears cell 0 admit her, so she asks at cell 4 too, and each cell begins a text of its own."""
     first = begin(sim)
-    early = first.tokens()
-    second = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(0.5)
-    resume(first, early)
+    (second := Probe(sim, cell=4)).ask(LONG)
     sim.run_for(2)
-    return early, second
+    leave(sim, first)
+    return [], second
 
 
 def test_the_old_cell_stops_the_reply_though_it_never_heard_the_phone_leave():
@@ -80,7 +78,7 @@ def test_the_old_cell_stops_the_reply_though_it_never_heard_the_phone_leave():
 def test_a_phone_that_has_not_left_after_all_is_told_to_resume():
     sim = fleet()
     first = begin(sim)
-    resume(Probe(sim, cell=4), [], from_cell=0)
+    resume(Probe(sim, cell=4), [], from_cell=0).wait_for(wire.Admit)
     first.wait_for(wire.Wait)
     had = first.tokens()
     resume(first, had)
@@ -152,12 +150,7 @@ def test_a_move_that_tcp_delivers_late_replaces_no_text():
 
 def test_a_move_that_tcp_delivers_late_replaces_no_text_although_its_link_had_answered_a_ping():
     sim = fleet()
-    first = begin(sim)
-    early = first.tokens()
-    unread = resume(Probe(sim, cell=4), early, from_cell=0)
-    sim.run_for(0.5)
-    resume(first, early)
-    sim.run_for(1)
+    early, unread = diverge(sim)
     leave(sim, unread)
     late = resume(Probe(sim, cell=4), early, from_cell=0)
     late.wait_for(wire.Wait)
@@ -191,9 +184,11 @@ def test_a_disk_that_missed_a_move_in_the_same_epoch_does_not_bring_back_the_oth
 
 def test_a_move_that_is_repeated_keeps_the_tokens_that_are_on_their_way_to_the_phone():
     sim = fleet()
-    early, second = diverge(sim)
+    early = begin(sim).tokens()
+    second = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(1)
     shown = early + second.tokens()
-    assert not agree(held(sim, 0), shown)
+    assert len(shown) > len(held(sim, 0))
     resume(second, early, from_cell=0)
     sim.run_for(1)
     assert held(sim, 4)[: len(shown)] == shown

@@ -53,13 +53,13 @@ MUTANTS = {
     "undated-epoch": (partial(FORGOTTEN, "epoch", True), (peer.Record.term.fget, "self.dated + ", "")),
     "epoch-moves": (
         MOVE,
-        (Departures._send, ", rank=(0, 0)", ""),
-        (SessionManager.fetched, "self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))", "piece.rank"),
+        (Departures._decide, ", rank=(0, 0)", ""),
+        (SessionManager._take, "self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))", "piece.rank"),
     ),
     "stamp-moves": (
         MOVE,
-        (Departures._send, "touched=0, ", ""),
-        (SessionManager.fetched, "= table.clock,", "= piece.touched,"),
+        (Departures._decide, "touched=0, ", ""),
+        (SessionManager._take, "= table.clock,", "= piece.touched,"),
     ),
     "standby-unlisted": (
         partial(test_doubt.split_and_restore, ("s0", "s3")),

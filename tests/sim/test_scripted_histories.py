@@ -225,6 +225,7 @@ def test_a_move_carries_the_erasures_that_its_session_names_and_starts_its_age_a
     history.recover()
     history.sim.run_for(RETENTION_S - 3)
     history.assert_kept(cell=1)
+    history.sim.run_for(5)  # the move used the old cell's copy too
     assert stored(history.sim, LONG) is None
 
 
