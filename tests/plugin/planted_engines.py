@@ -23,6 +23,12 @@ class Planted(Announcer):
     def drafter(self, threads):
         return (Overconfident if self.fault == "overconfident" else Drafter)(self.learn())
 
+    def parts(self, session, request):
+        if request.prompt == "Say who reads this":
+            with Path(self.flag_file).open("a") as servers:
+                print(os.getppid(), file=servers)
+        return super().parts(session, request)
+
 
 class Overconfident(Drafter):
     def guess(self, request, tokens):

@@ -532,3 +532,14 @@ def test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply(
         splits.keep(Request("Yes or no?", number, 1), (Part(b"", 1),))
     splits.parts(b"running", running)
     assert len(calls) == 1
+
+
+def test_an_engine_that_is_killed_as_it_first_loads_or_gives_its_trial_replies_stops_no_server(engine, tmp_path):
+    async def script(verifier):
+        os.kill(engine.starts()[-1][0], signal.SIGKILL)
+        assert await verifier.rehearse([]) == await verifier.rehearse([])
+        assert await verify(verifier, [job("Hi")]) == [FIRST]
+
+    engine.order(signalled(tmp_path, "start", [signal.SIGKILL] * 2))
+    engine.run(script)
+    assert len(engine.starts()) == 4

@@ -1,6 +1,7 @@
 """Workers' slices on one verifier. The stand-in raises at any job that its cache could not run, or has no room for."""
 
 import random
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,12 +10,14 @@ from draftcell.engine.prefill.text import Rank
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.sim.workers import ToOwner
 from draftcell.lab.sim.world import Process, World
-from draftcell.models.base import Job
+from draftcell.models.base import Job, Part, RequestReader, Verifier
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.phone import Request
+from draftcell.server.hub.reader import ParentReader
 from draftcell.settings import ModelSettings
 from draftcell.verifier.messages import Demand, Row, Slice
 from draftcell.verifier.owner import Owner
+from draftcell.verifier.shared import Facts
 from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
 
 PREFIX = ("Be brief. " * 20,)
@@ -213,3 +216,56 @@ def test_slices_are_invited_just_early_enough_to_keep_the_verifier_full(late_s, 
     answers.clear()
     world.run_to(world.now + 3)
     assert len(answers) >= 0.98 * 400 and sum(answers) / len(answers) < most_s
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_workers_and_probes_together_keep_within_the_engines_sequences(seed, monkeypatch):
+    keys, submit, forget = set(), HashVerifier.submit, HashVerifier.forget
+
+    def counted_submit(verifier, jobs, done):
+        keys.update(job.session for job in jobs)
+        assert len(keys) <= 11
+        submit(verifier, jobs, done)
+
+    monkeypatch.setattr(HashVerifier, "cache_sequences", 11)
+    monkeypatch.setattr(HashVerifier, "submit", counted_submit)
+    monkeypatch.setattr(HashVerifier, "forget", lambda verifier, key: (keys.discard(key), forget(verifier, key)))
+    rng = random.Random(seed)
+    station = Station(3, max_batch=8, fixed_ms=10, prefill_token_ms=0.01, cache_tokens=100_000)
+    for _ in range(1500):
+        worker, draw = station.workers[number := rng.randrange(3)], rng.random()
+        if draw < 0.005:
+            station.replace(number)
+        elif draw < 0.015:
+            station.run(3)
+            worker.share.wants_probe = True
+            worker.share.review(worker.process.time(), len(worker.texts), 0)
+            station.run(1)
+        elif draw < 0.15:
+            worker.open(rng.randrange(12))
+        elif draw < 0.25 and worker.texts:
+            worker.close(rng.choice(sorted(worker.texts)))
+        else:
+            worker.plan()
+        station.run(rng.uniform(0, 0.01))
+    assert sum(job.check for jobs, _ in station.batches for job in jobs) > 500
+
+
+def test_a_prefix_is_shared_though_the_engine_has_since_failed_on_the_request_that_brings_it():
+    station = Station(2, prefill_token_ms=0.01, cache_tokens=10_000)
+    for number, worker in enumerate(station.workers):
+        worker.open(number)
+    # A plug-in's verifier says this of a request that it blames.
+    station.owner._packer._verifier = blaming = Mock(wraps=station.verifier, max_batch=64, max_batch_tokens=10_000)
+    blaming.parts = lambda session, request: (Part(session, 1),)
+    for _ in range(10):
+        for worker in station.workers:
+            worker.plan()
+        station.run(0.1)
+    assert sum(job.prefill for jobs, _ in station.batches for job in jobs) == 50 + 2 * 3
+
+
+def test_a_worker_is_told_all_that_a_verifier_declares():
+    told = {*Facts.__struct_fields__, "max_batch"}  # its slots are in the terms
+    assert told == Verifier.__annotations__.keys()
+    assert {name for name in vars(RequestReader) if not name.startswith("_")} <= vars(ParentReader).keys()

@@ -31,6 +31,9 @@ class ChatMessage(Struct, frozen=True):
     name: str = ""  # of the speaker, for templates that show it
 
 
+OPTIONAL = ("encode", "encode_replies", "end_tokens", "takes_grammars", "unchecked_prompt", "published")  # of a `Text`
+
+
 class Text(Protocol):
     """A model's tokenizer and chat template.
 

@@ -16,6 +16,7 @@ class Row(Struct, array_like=True, gc=False):
     cached: int
     prefill: int
     check: bool
+    shared: bool = False  # it is for a part that other workers may have too
 
 
 class Slice(Struct, array_like=True, gc=False):

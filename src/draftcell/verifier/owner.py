@@ -64,7 +64,8 @@ class Owner:
         self._demands[worker], cost = demand, self._cost
         self._feed()  # in case slices have waited for a probe
         if demand.probe:
-            self._probes.cache.limit = self._verifier.cache_tokens - self._cached
+            cache, keys = self._probes.cache, {key for each in self._tenants.values() for key, _ in each.known.values()}
+            cache.limit = max(cache.whole - max(self._cached, cache.room_for_keys(len(keys))), 0)
             self.runner.probe_again(self._clock.time(), lambda: self._packer.rows > 0)
         shares = time_shares(self._demands)
         batches = round_batches(shares, cost.predict(cost.max_batch, 0))

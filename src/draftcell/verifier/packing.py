@@ -111,7 +111,7 @@ class Packer:
         first = place = pending.taken
         for row in pending.rows[first:]:
             if row.request is not None:
-                self._learn(tenant, row.session, row.request, row.check)
+                self._learn(tenant, row.session, row.request, row.shared)
             (key, part), request = tenant.known[row.session], tenant.requests[row.session]
             cached, prefill = row.cached, row.prefill
             if part is not None:
@@ -136,11 +136,11 @@ class Packer:
         pending.taken = place
         return place == len(pending.rows)
 
-    def _learn(self, tenant: Tenant, name: bytes, request: Request, checked: bool) -> None:
+    def _learn(self, tenant: Tenant, name: bytes, request: Request, shared: bool) -> None:
         tenant.requests[name] = request
         if name in tenant.known:
             return
-        if not checked and any(part.key == name for part in self._verifier.parts(b"", request)):
+        if shared:
             part = self._parts.setdefault(name, SharedPart())
             part.holders += 1
             tenant.known[name] = name, part

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from draftcell.control.estimates.cost import DELAY_SMOOTHING, VerifierCost
 from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.runner import BatchRunner
-from draftcell.models.base import CHAIN, NO_LIMIT, Job, RequestReader, Verified, Verifier
+from draftcell.models.base import CHAIN, Job, RequestReader, Verified, Verifier
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
@@ -35,6 +35,7 @@ class Facts(Struct, frozen=True):
 
     max_batch_tokens: int
     cache_tokens: int
+    cache_sequences: int
     context_tokens: int
     obeys: frozenset[str]
     fingerprint: str
@@ -76,11 +77,10 @@ class SliceCost(VerifierCost):
 class SharedVerifier:
     """Fills `Verifier`. It owns the slices that are with the owner, and knows which requests the owner has."""
 
-    cache_sequences = NO_LIMIT
-
     def __init__(self, port: OwnerPort, reader: RequestReader, facts: Facts, terms: Terms, clock: Clock) -> None:
         self.max_batch, self.max_batch_tokens = terms.slots, facts.max_batch_tokens
         self.cache_tokens, self.context_tokens = facts.cache_tokens, facts.context_tokens
+        self.cache_sequences = facts.cache_sequences
         self.obeys, self.fingerprint, self.tokenizer = facts.obeys, facts.fingerprint, facts.tokenizer
         self.text, self.objection, self.vet, self.parts = reader.text, reader.objection, reader.vet, reader.parts
         self.at_hand, self.read_ahead = reader.at_hand, reader.read_ahead
@@ -108,7 +108,10 @@ class SharedVerifier:
             sent[job.session] = job.request if job.check else None  # a shared part outlasts the rider who brought it
             reply = bytes(job.tokens)[: job.position * TOKEN_BYTES]
             parents = None if job.parents is CHAIN else list(job.parents)
-            rows.append(Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check))
+            shared = not job.check and self.prefill.cache.is_shared(job.session)
+            rows.append(
+                Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check, shared)
+            )
         self._waiting.append((self._clock.time() - max(self.invited_at - self._ended_at, 0.0), done))
         self._send(rows)
 
@@ -137,7 +140,7 @@ class SharedVerifier:
         if self._forgotten:  # before the room that they took is given up
             self._send([])
         cache, probe, self.wants_probe = self.prefill.cache, self.wants_probe, False
-        room, budget, pace = max(cache.limit, cache.promised), self.prefill.budget, self.prefill.pace
+        room, budget, pace = max(cache.limit, cache.occupied), self.prefill.budget, self.prefill.pace
         chunk = pace.chunk(pace.chunk_s)
         prefill = min(sum(self.prefill.queue.tokens(rank, chunk) for rank in PRESSING) / chunk, 1.0)
         bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0

@@ -44,7 +44,6 @@ class Cache:
     def __init__(self, verifier: Verifier) -> None:
         self.whole = verifier.cache_tokens  # 0 if the verifier has no cache
         self.limit = self.whole  # less for a worker, whose part follows its demand
-        self.most_keys = verifier.cache_sequences
         self.held = 0
         self.token_s = 0.0  # what it costs to prefill a dropped token again
         self.retention_s = inf  # which no text may outlast
@@ -58,6 +57,24 @@ class Cache:
     def promised(self) -> int:
         """The most that it holds once the planned batches have run."""
         return self.held + self._reserved
+
+    @property
+    def most_keys(self) -> int:
+        """A worker has the same part of the engine's sequences as of its tokens."""
+        keys = self._verifier.cache_sequences
+        return keys * self.limit // self.whole if self.whole and keys < NO_LIMIT else keys
+
+    @property
+    def occupied(self) -> int:
+        """The least limit that would cover both its tokens and its sequences."""
+        return max(self.promised, self.room_for_keys(len(self._holding)))
+
+    def room_for_keys(self, count: int) -> int:
+        keys = self._verifier.cache_sequences
+        return -(-count * self.whole // keys) if keys < NO_LIMIT else 0
+
+    def is_shared(self, key: bytes) -> bool:
+        return (entry := self._entries.get(key)) is not None and entry.request is None
 
     def open(
         self, session: bytes, request: Request, tokens: "array[int] | None" = None, owner: bytes = b""
@@ -111,9 +128,9 @@ class Cache:
 
     def trim(self, now: float) -> None:
         """Its limit may have been lowered, so drop what is not checked here until it fits."""
-        if self.promised > self.limit:
+        if self.occupied > self.limit:
             for _, victim in self._victims(None, Rank.NEW, Space(now, 0, 0)):
-                if self.promised > self.limit:
+                if self.occupied > self.limit:
                     self._drop(victim)
 
     def erase(self, owners: Container[bytes]) -> None:

@@ -33,7 +33,7 @@ class Supervisor:
         closed: Event,
     ) -> None:
         self._start = partial(VerifierProcess, Program(WORKER, closed), settings, Deadlines())
-        self.process = self._start()
+        self.process = despite_signals(self._start)
         self.traits = self.process.traits
         self.detours = 0  # times that it has spent on more than the batch
         self._settings = settings
@@ -43,7 +43,16 @@ class Supervisor:
 
     def rehearse(self, rehearsal: Rehearsal) -> Tokens:
         """From now on, each new process must give the same replies."""
+
+        def attempt() -> Tokens:
+            self.revive()
+            return self._run_rehearsal(rehearsal)
+
+        replies = despite_signals(attempt)
         self._rehearsal = rehearsal
+        return replies
+
+    def _run_rehearsal(self, rehearsal: Rehearsal) -> Tokens:
         return rehearsal.run(self.traits, self._settings.max_batch, self.attempt, self.process.forget)
 
     def run(self, batch: list[Work]) -> list[list[int]]:
@@ -134,7 +143,7 @@ class Supervisor:
             raise EngineError(f"it has started again as another model: {self.process.traits}")
         if (rehearsal := self._rehearsal) is None:
             self._try_canary()
-        elif rehearsal.replies != self.rehearse(rehearsal):
+        elif rehearsal.replies != self._run_rehearsal(rehearsal):
             raise EngineError("it has started again, and gives other trial replies than it did")
 
     def _try_canary(self) -> None:

@@ -18,6 +18,7 @@ from draftcell.server.front.wire import encode
 from draftcell.server.hub import WORKER
 from draftcell.server.hub.channel import Channel
 from draftcell.server.hub.peer_links import HeldLinks
+from draftcell.server.hub.reader import Declared, pieces_of
 from draftcell.server.keeper import Order
 from draftcell.settings import Fleet
 from draftcell.verifier.messages import Demand, Slice
@@ -41,6 +42,7 @@ class Life:
         self.ready = False  # it takes phones and an operator's calls
         self.briefed = self.outdated = False
         self.standing = Standing()
+        self.coming: dict[bytes, Request] = {}  # the replies that it may have to take over
         self.drained = self.running_out = False  # once the server is stopping
         self.silent_s = 0.0  # while the parent itself was running
         self._parent = parent
@@ -144,9 +146,19 @@ class Calls:
         return await self._parent.take_on(fleet)
 
     def verifier(self, name: str, *arguments: object) -> object:
-        """A value such as `text.controls`, or with arguments, the result of a method such as `parts`."""
-        found = attrgetter(name)(self._parent.verifier)
-        return found(*arguments) if arguments else found
+        """The result of a method such as `parts` or `text.count`."""
+        return attrgetter(name)(self._parent.verifier)(*arguments)
+
+    def declared(self) -> Declared:
+        return Declared.by(self._parent.verifier)
+
+    def pieces(self, tokens: list[int]) -> dict[int, bytes]:
+        return pieces_of(self._parent.verifier.text, tokens)
+
+    def coming(self, new: dict[bytes, Request], gone: set[bytes]) -> None:
+        self._life.coming |= new
+        for session in gone:
+            del self._life.coming[session]
 
     def vet(self, request: Request) -> asyncio.Future[tuple[str, float]]:
         answer = asyncio.Future[tuple[str, float]]()

@@ -213,6 +213,7 @@ class Parent:
             for front in self.fronts:
                 front.read()  # which stands still while a front is silent, as the workers do
             self.crew.watch()
+            self.verifier.read_ahead(each for life in self.crew.lives for each in life.coming.items())
 
     def _peers_of(self, number: int) -> HeldLinks | None:
         """A caller that knew an earlier start may ask for a worker that this one lacks. The first puts it right."""
