@@ -90,6 +90,19 @@ def test_a_chat_gives_the_same_blocks(js, text, chat, tools):
         assert outcome(in_javascript, turns) == outcome(chat_blocks, text, turns, tools)
 
 
+LITERALS = "1.0 1.50 -0 -0.0 1E3 1e16 1e-7 0.00001 1e999 12345678901234567891 9007199254740993.0 true"
+literals = st.sampled_from([*LITERALS.split(), '"1.0"', r'"\"2\": 1.0"']) | st.floats(-1e30, 1e30).map(repr)
+
+
+@cases
+@given(st.lists(st.tuples(st.sampled_from(["to", "2", "1", "0", "09"]), literals), max_size=4))
+def test_a_calls_numbers_and_the_order_of_its_keys_reach_the_model_alike(js, text, members):
+    arguments = "{" + ", ".join(f'"{key}": [{literal}]' for key, literal in members) + "}"
+    chat = [ChatMessage("user", "Hi"), ChatMessage("assistant", "", (ToolCall("book", arguments),))]
+    request = js("request", {"messages": plain(chat)})
+    assert (tuple(request["prefix"]), request["prompt"]) == chat_blocks(text, chat)
+
+
 @cases
 @given(st.data())
 def test_tokens_settle_the_same_text(js, text, data):

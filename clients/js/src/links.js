@@ -124,6 +124,12 @@ export class Links {
     return known.find((prefixes) => prefixes.version === version);
   }
 
+  /** All that it knows of, beginning with those that it has heard most lately. */
+  get servers() {
+    const open = [...this.#links.values()].filter((link) => link.status);
+    return [...open.sort((one, other) => other.heardAt - one.heardAt).map((link) => link.url), ...this.#known()];
+  }
+
   get everServed() {
     return this.#servedIn > 0;
   }

@@ -51,6 +51,12 @@ export class Phone {
     return this.#links.primary?.url ?? null;
   }
 
+  /** The cell's `servers`, the likeliest to answer first, and how long a handshake needs the uplink, or 0. */
+  get known() {
+    const { servers, guessMs } = this.#links;
+    return { servers, aloneMs: guessMs === Infinity ? 0 : guessMs };
+  }
+
   /** While there is no primary, why not, if any server has said. */
   get trouble() {
     return this.primary ? null : this.#links.trouble;

@@ -117,6 +117,9 @@ const MESSAGES = [
 
 const encoder = new Encoder({ useBigInt64: true });
 const decoder = new Decoder({ useBigInt64: true });
+// The library drops a byte order mark from the start of a long string, and a notice may have one.
+const rawDecoder = new Decoder({ rawStrings: true });
+const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 export function encode(message) {
   const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
@@ -137,5 +140,6 @@ export function decode(bytes) {
   const [first, ...fields] = array.read(decoder.decode(bytes));
   const known = MESSAGES.find(({ tag, type }) => tag === narrow(first) && !(type === "Ack" && fields[1] === NOWHERE));
   if (!known) throw new TypeError(`no message has the tag ${first}`);
+  if (known.type === "Posted" && fields[1]) fields[1] = utf8.decode(rawDecoder.decode(bytes)[2]);
   return { type: known.type, ...known.read(fields) };
 }

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import test from "node:test";
+import { connect } from "../src/chat/index.js";
 import { Station } from "../src/chat/station.js";
-import { encode } from "../src/wire.js";
+import { decode, encode } from "../src/wire.js";
 
 /** Each server answers with its own name as the model, and names those that are `better`. The rest are down. */
 function find(betters) {
@@ -21,4 +22,83 @@ test("a pilot's station is found at a server that runs its model", async () => {
   const named = ["ws://down", "ws://outdated", "ws://right"];
   assert.equal((await find({ "ws://first": named, "ws://outdated": named, "ws://right": [] })).model, "ws://right");
   assert.equal((await find({ "ws://first": named, "ws://outdated": named })).model, "ws://first");
+});
+
+/** Each station runs a model of its own name, whose template says only that. `faults` are by server. */
+function fleet(t) {
+  const [faults, servers] = [{}, ["ws://a", "ws://b", "ws://c"]];
+  class WebSocket {
+    constructor(url) {
+      this.fault = faults[url];
+      if (this.fault !== "silent") setTimeout(() => this.onopen?.());
+    }
+    send(bytes) {
+      const { type, station } = decode(bytes);
+      const reason = station === "nowhere" ? "denied: there is no such station" : this.fault;
+      if (reason) return this.onclose({ reason });
+      if (type !== "Find") return;
+      const files = { "text.json": [Buffer.from(station).toString("hex"), 1] };
+      const found = { station, cell: 0, servers, model: station, tokenizer: station === "foreign" ? 2 : 1, files };
+      this.onmessage({ data: encode({ type: "Found", ...found, context_tokens: 0 }) });
+    }
+    close() {}
+  }
+  t.mock.method(globalThis, "fetch", async (url) => {
+    if (faults.files) throw new TypeError("no signal");
+    const template = Buffer.from(url.searchParams.get("file"), "hex").toString();
+    return Response.json({ template, opening: "", controls: {}, stop_strings: [], pieces: [] });
+  });
+  const rider = async (options) => {
+    const client = await connect({ url: "ws://a", station: "usual", token: "ada", WebSocket, ...options });
+    t.after(() => client.close());
+    return client;
+  };
+  return { faults, rider };
+}
+
+function promptOf(client) {
+  const reply = client.chat({ messages: [{ role: "user", content: "Hi" }] });
+  reply.cancel();
+  const { prefix, prompt } = reply.saved.request;
+  return prefix.join("") + prompt;
+}
+
+for (const fault of ["it is down", "silent", "denied: the token has expired"]) {
+  test(`a move is made through another server, if the first gives "${fault}"`, async (t) => {
+    const { faults, rider } = fleet(t);
+    const client = await rider({ patienceMs: 3000 });
+    faults["ws://a"] = fault;
+    await client.move("pilot");
+    assert.equal(client.station, "pilot");
+  });
+}
+
+for (const [how, call] of Object.entries({ hangs: () => new Promise(() => {}), fails: () => Promise.reject("no") })) {
+  test(`a move outlasts a call for a token that ${how}`, async (t) => {
+    const token = t.mock.fn(() => "ada");
+    const client = await fleet(t).rider({ token });
+    token.mock.mockImplementationOnce(call);
+    await client.move("pilot");
+    assert.equal(client.station, "pilot");
+  });
+}
+
+test("a move that fails does not undo the one before it", async (t) => {
+  const client = await fleet(t).rider();
+  await Promise.all([client.move("pilot"), assert.rejects(client.move("nowhere"), { code: "denied" })]);
+  assert.equal(client.station, "pilot");
+});
+
+test("a chat has the template of the model that will answer it, or is refused", async (t) => {
+  const { faults, rider } = fleet(t);
+  const client = await rider({ patienceMs: 1400 });
+  await client.move("pilot");
+  assert.deepEqual([client.model, promptOf(client)], ["pilot", "pilot"]);
+  faults.files = true;
+  await assert.rejects(client.move("usual"), { code: "unavailable" });
+  assert.throws(() => promptOf(client), { code: "unavailable" });
+  faults.files = false;
+  await client.move("usual");
+  await client.move("foreign");
+  assert.deepEqual([client.model, promptOf(client)], ["usual", "usual"]);
 });

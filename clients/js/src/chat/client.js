@@ -1,4 +1,5 @@
 import { startDrafter } from "../drafters/published.js";
+import { PhoneError } from "../error.js";
 import { demand } from "../limits.js";
 import { Phone } from "../phone.js";
 import { isCount } from "../wire.js";
@@ -9,8 +10,14 @@ import { Station } from "./station.js";
 import { ModelText } from "./text.js";
 
 const SESSION_BYTES = 12;
+const TEXT = "text.json";
 
 const areCounts = (value) => Array.isArray(value) && value.every(isCount);
+
+async function textAt(station, patienceMs) {
+  demand(station.has(TEXT), `${station.model} publishes no chat template, so ask it through a Phone`);
+  return new ModelText(await station.json(TEXT, AbortSignal.timeout(patienceMs)));
+}
 
 /** Finds a station's cell and its model's text. The drafter loads behind it, and no reply waits for that. */
 export async function connect({
@@ -28,8 +35,7 @@ export async function connect({
   WebSocket ??= (await import("ws")).default; // Node.js has its own from release 22
   const options = { url, station: name, token, patienceMs, WebSocket };
   const station = await Station.find(options);
-  demand(station.has("text.json"), `${station.model} publishes no chat template, so ask it through a Phone`);
-  const text = new ModelText(await station.json("text.json", AbortSignal.timeout(patienceMs)));
+  const text = await textAt(station, patienceMs);
   return new Client(options, station, text, startDrafter(drafter, station, text));
 }
 
@@ -37,20 +43,22 @@ export async function connect({
 class Client {
   #options;
   #station;
+  /** The station whose model gave the text. */
+  #textFrom;
   #text;
   #blocks;
   #drafter;
   #phone;
   #moves = 0;
+  #lastMade = 0;
 
   constructor(options, station, text, drafter) {
     const { servers, cell, tokenizer } = station;
     const { token: credential, WebSocket } = options;
-    const decode = (tokens) => text.decode(tokens);
+    const decode = (tokens) => this.#text.decode(tokens);
     this.#options = options;
     this.#station = station;
-    this.#text = text;
-    this.#blocks = new Blocks(text);
+    this.#use(station, text);
     this.#drafter = drafter;
     this.#phone = new Phone({ servers, cell, tokenizer, credential, drafter, decode, WebSocket });
   }
@@ -60,7 +68,7 @@ class Client {
   }
 
   get model() {
-    return this.#station.model;
+    return (this.#fitsStation ? this.#station : this.#textFrom).model;
   }
 
   get primary() {
@@ -80,6 +88,8 @@ class Client {
   }
 
   chat(chat) {
+    if (this.#lacksText)
+      throw new PhoneError("unavailable", "this station's chat template has not come, so await a move");
     const { request, ...how } = requestOf(chat, this.#text, this.#blocks);
     return new ChatReply(this.#phone.ask(request), this.#text, how, chat.signal);
   }
@@ -109,14 +119,30 @@ class Client {
   /** The rider is now at another station of the fleet. A running reply continues there. */
   async move(name) {
     const move = ++this.#moves;
-    const station = await Station.find({ ...this.#options, station: name });
-    if (move !== this.#moves) return;
-    this.#station = station;
+    const station = await Station.find({ ...this.#options, station: name }, this.#phone.known);
+    if (move < this.#lastMade) return;
+    [this.#station, this.#lastMade] = [station, move];
     this.#phone.move(station);
+    if (!this.#fitsStation) return;
+    const text = this.#lacksText ? await textAt(station, this.#options.patienceMs) : this.#text;
+    if (station === this.#station) this.#use(station, text);
   }
 
   close() {
     this.#phone.close();
     this.#drafter?.close?.();
+  }
+
+  /** If not, the cell gives the phone a model that has its tokenizer, or denies it. */
+  get #fitsStation() {
+    return this.#station.tokenizer === this.#textFrom.tokenizer;
+  }
+
+  get #lacksText() {
+    return this.#fitsStation && this.#station.hashOf(TEXT) !== this.#textFrom.hashOf(TEXT);
+  }
+
+  #use(station, text) {
+    [this.#textFrom, this.#text, this.#blocks] = [station, text, new Blocks(text)];
   }
 }

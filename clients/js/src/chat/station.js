@@ -6,6 +6,8 @@ import { decode, encode } from "../wire.js";
 
 const FIRST_TRY_MS = 3000;
 const RETRY_MS = 500;
+// Handshakes share a thin uplink.
+const TRIES_AT_ONCE = 3;
 
 function sleep(ms, signal) {
   let timer;
@@ -15,22 +17,40 @@ function sleep(ms, signal) {
   }).finally(() => clearTimeout(timer));
 }
 
-/** One try. It gives the server's answer, or else the `reason` why there was none. */
-function ask(WebSocket, url, find, withinMs) {
-  const socket = new WebSocket(url);
-  let timer;
+/** One try, which includes fetching the token. It gives the server's `data`, or else the `reason` why there is none. */
+function ask(url, { station, token, WebSocket }, withinMs, signal) {
+  let socket, timer;
   return new Promise((resolve) => {
-    timer = setTimeout(() => resolve({ silent: true, reason: "it did not answer" }), withinMs);
+    const fail = (reason, silent = false) => resolve({ url, reason, silent });
+    socket = new WebSocket(url);
+    timer = setTimeout(() => fail("it did not answer", true), withinMs);
+    signal?.addEventListener("abort", () => fail("another server answered first"));
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => socket.send(encode(find));
-    socket.onmessage = ({ data }) => resolve({ data });
-    socket.onclose = ({ reason }) => resolve({ reason: reason || "it is down, or does not allow this page's origin" });
+    socket.onmessage = ({ data }) => resolve({ url, data });
+    socket.onclose = ({ reason }) => fail(reason || "it is down, or does not allow this page's origin");
     // Node reports a refused connection with no close.
     socket.onerror = ({ message }) => setTimeout(() => socket.onclose({ reason: message }));
+    const fetchToken = async () => checkToken(typeof token === "function" ? await token() : token, "token");
+    Promise.all([fetchToken(), new Promise((opened) => (socket.onopen = opened))]).then(
+      ([credential]) => socket.send(encode({ type: "Find", version: 1, station, credential })),
+      (error) => fail(`the token could not be fetched: ${error?.message ?? error}`),
+    );
   }).finally(() => {
     clearTimeout(timer);
-    socket.close();
+    socket?.close();
   });
+}
+
+/** Tries each server once the last has failed or is slow, and gives the outcomes as soon as one is an answer. */
+async function askInTurn(urls, options, withinMs) {
+  const [tries, stoppers] = [[], urls.map(() => new AbortController())];
+  const stop = () => stoppers.forEach((stopper) => stopper.abort());
+  for (const [place, { signal }] of stoppers.entries()) {
+    if (signal.aborted) break;
+    tries.push(ask(urls[place], options, withinMs, signal));
+    await Promise.race([tries[place].then(({ data }) => data && stop()), sleep(withinMs / TRIES_AT_ONCE, signal)]);
+  }
+  return Promise.all(tries).finally(stop);
 }
 
 export class Station {
@@ -39,59 +59,69 @@ export class Station {
   #better; // servers that run the station's model, if the one that answered does not
   #patienceMs;
 
-  static async find({ url, station, token, patienceMs, WebSocket }) {
+  /** Any server can answer for the whole fleet, so the phone's `servers` are asked too. */
+  static async find(options, { servers = [], aloneMs = 0 } = {}) {
+    const { station, token, patienceMs } = options;
     demand(
-      /^(http|ws)s?:\/\//.test(url) && URL.canParse(url),
+      /^(http|ws)s?:\/\//.test(options.url) && URL.canParse(options.url),
       "url must begin with https://, wss://, http:// or ws://",
     );
     demand(typeof station === "string", "station must be a name");
-    url = `${url}`.replace(/^http/, "ws");
+    if (typeof token !== "function") checkToken(token, "token");
+    const given = `${options.url}`.replace(/^http/, "ws");
+    const urls = [...new Set([given, ...noWeaker(servers, [given])])];
     const until = performance.now() + patienceMs;
-    for (let tryMs = FIRST_TRY_MS; ;) {
-      const credential = checkToken(typeof token === "function" ? await token() : token, "token");
-      const find = { type: "Find", version: 1, station, credential };
-      const { data, silent, reason } = await ask(WebSocket, url, find, Math.min(tryMs, until - performance.now()));
-      if (data) {
-        const first = new Station(url, data, patienceMs);
-        for (const other of first.#better) {
-          const answer = await ask(WebSocket, other, find, tryMs);
-          const found = answer.data && new Station(other, answer.data, patienceMs);
+    for (let tryMs = Math.max(FIRST_TRY_MS, TRIES_AT_ONCE * aloneMs); ;) {
+      const outcomes = await askInTurn(urls, options, Math.min(tryMs, until - performance.now()));
+      const answer = outcomes.find(({ data }) => data);
+      if (answer) {
+        const first = new Station(given, answer, patienceMs);
+        for (let left = first.#better; left.length > 0;) {
+          const other = (await askInTurn(left, options, tryMs)).find(({ data }) => data);
+          const found = other && new Station(given, other, patienceMs);
           if (found?.#better.length === 0) return found;
+          left = other ? left.filter((url) => url !== other.url) : [];
         }
         return first;
       }
-      if (reason.startsWith("denied: ")) throw new PhoneError("denied", reason);
-      if (silent) tryMs *= 2;
+      const isDenial = ({ reason }) => reason.startsWith("denied: ");
+      const [denial, { url, reason }] = [outcomes.find(isDenial), outcomes[0]];
+      if (denial) throw new PhoneError("denied", denial.reason);
+      if (outcomes.some(({ silent }) => silent)) tryMs *= 2;
       const pauseMs = RETRY_MS * (1 + Math.random());
       if (performance.now() + pauseMs + RETRY_MS >= until) throw new PhoneError("unavailable", `${url}: ${reason}`);
       await sleep(pauseMs);
     }
   }
 
-  constructor(url, answer, patienceMs) {
+  constructor(given, { url, data }, patienceMs) {
     this.#patienceMs = patienceMs;
     try {
-      const { station, cell, servers, model, tokenizer, files, better = [] } = decode(answer);
-      Object.assign(this, { name: station, cell, servers: noWeaker(servers, [url]), model, tokenizer });
+      const { station, cell, servers, model, tokenizer, files, better = [] } = decode(data);
+      Object.assign(this, { name: station, cell, servers: noWeaker(servers, [given]), model, tokenizer });
       this.#files = files;
-      this.#better = noWeaker(better, [url]);
+      this.#better = noWeaker(better, [given]);
     } catch (cause) {
       throw new PhoneError("unavailable", `${url} is not a draftcell server`, { cause });
     }
     this.#url = url;
     if (this.servers.length > 0) return;
     const advice = "give each server a url in the fleet file";
-    throw new PhoneError("unavailable", `the fleet names only addresses that are less safe than ${url}: ${advice}`);
+    throw new PhoneError("unavailable", `the fleet names only addresses that are less safe than ${given}: ${advice}`);
   }
 
   has(name) {
     return Object.hasOwn(this.#files, name);
   }
 
+  hashOf(name) {
+    return this.#files[name]?.[0];
+  }
+
   /** A file's bytes, from the first server that has it. It is named by its hash, so a browser keeps it for good. */
   async file(name, signal) {
     demand(this.has(name), `the station publishes no ${name}: add it to [publish] in the fleet file`);
-    const [hash] = this.#files[name];
+    const hash = this.hashOf(name);
     const integrity = `sha256-${btoa(hash.replace(/../g, (byte) => String.fromCharCode(parseInt(byte, 16))))}`;
     const servers = [this.#url, ...this.servers];
     for (let tries = 0, until; ; tries++) {

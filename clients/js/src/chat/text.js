@@ -4,6 +4,7 @@ import { demand } from "../limits.js";
 import { ESCAPE, Markers } from "../markers.js";
 import { described, spelledOut } from "./calls.js";
 import { withStrings } from "./json.js";
+import { Spellings } from "./spellings.js";
 import { bytesOf, newDecoder } from "./stops.js";
 
 // A prompt that begins with this noncharacter gets no opening token.
@@ -46,9 +47,10 @@ export class ModelText {
   prompt(messages, tools, { checked = true } = {}) {
     demand(this.#templates.plain, "the model has no chat template; send it plain prompts");
     if (!this.#templates.withTools) [messages, tools] = [spelledOut(messages, tools), []];
-    const chat = { messages: messages.map((message) => this.#turn(message)), tools: null };
-    if (tools.length > 0) chat.tools = this.#escaped(tools.map(described));
-    const prompt = this.#render(chat);
+    const spellings = new Spellings();
+    const chat = { messages: messages.map((message) => this.#turn(message, spellings)), tools: null };
+    if (tools.length > 0) chat.tools = this.#escaped(spellings.parse(JSON.stringify(tools.map(described))));
+    const prompt = spellings.restore(this.#render(chat));
     if (checked) this.#check(chat, prompt);
     return prompt.startsWith(this.#rules.opening) && !prompt.startsWith(NO_OPENING) ? prompt : NO_OPENING + prompt;
   }
@@ -76,10 +78,10 @@ export class ModelText {
     return this.#rules.markers ? withStrings(value, (text) => this.#markers.escape(text, byModel)) : value;
   }
 
-  #turn({ role, content, name, calls = [] }) {
+  #turn({ role, content, name, calls = [] }, spellings) {
     const called = (call) => ({
       type: "function",
-      function: { name: call.name, arguments: JSON.parse(call.arguments) },
+      function: { name: call.name, arguments: spellings.parse(call.arguments) },
     });
     const given = { role, ...(name && { name }), ...(calls.length > 0 && { tool_calls: calls.map(called) }) };
     return { ...this.#escaped(given), content: this.#escaped(content, role === "assistant") };
