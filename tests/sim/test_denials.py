@@ -1,9 +1,16 @@
 """The primary judges every token by its own settings, at the moment at which it lets the link in."""
 
-from simulated import LONG, Probe, running
+import asyncio
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+from simulated import LONG, Probe, epochs, flowing, running
 
 from draftcell.net.credentials import Credentials
 from draftcell.protocol import phone as wire
+from draftcell.server.keeping_up import KeepingUp
+from draftcell.server.later import Progress
 
 
 def listener(machine):
@@ -47,3 +54,44 @@ def test_a_link_that_waits_in_the_lobby_while_its_name_is_revoked_is_not_let_in(
     sim.call(sim.primary(), lambda: lobby._next_spell(0))
     sim.run_for(0.5)
     assert (probe.reason, probe.heard) == (f"{wire.DENIED}the token has been revoked", [])
+
+
+def behind_its_standbys(keeper_says):
+    """The primary's keeper answers only when the test lets it, by calling what is returned."""
+    sim = running(4, for_s=4)
+    primary, *standbys = sim.members()
+
+    async def obey(order, body):
+        return msgspec.json.encode(keeper_says)
+
+    async def catch_up():
+        task = keeping_up.start()
+        await asyncio.sleep(0)
+        task.cancel()
+
+    keeping_up = KeepingUp(primary.node, obey)
+    for machine in standbys:
+        sim.call(machine, partial(machine.node.reload, replace(sim.fleet, edition="2-later")))
+    sim.run_for(0.1)
+    return sim, lambda: sim.call(primary, lambda: asyncio.run(catch_up()))
+
+
+def test_requests_wait_and_replies_go_on_until_a_later_editions_denials_are_in_force():
+    sim, catch_up = behind_its_standbys(Progress(2, stuck=False))
+    revoked, other = Probe(sim), Probe(sim, name="other")
+    for probe in (revoked, other):
+        probe.send(wire.Ask(1, LONG))
+    assert flowing(sim, 0.5) and not (revoked.all(wire.Admit) or other.all(wire.Admit))
+    revoke(sim.primary())
+    catch_up()
+    other.wait_for(wire.Ack)
+    assert "revoked" in revoked.reason and not revoked.all(wire.Admit)
+
+
+def test_a_home_that_cannot_take_a_later_edition_hands_its_cell_over_and_stays_a_standby():
+    sim, catch_up = behind_its_standbys(Progress(2, stuck=True))
+    home = sim.primary()
+    catch_up()
+    sim.run_for(25)
+    assert (home.status(0).role, epochs(sim)) == ("standby", 2)
+    sim.conclude()

@@ -159,7 +159,8 @@ class Cell:
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
         cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
-        return Condition(healthy, resources.draining, *load, leads, *settings, *cpu)
+        unfit, leaving = resources.stuck and self.service is None, resources.stuck and self.service is not None
+        return Condition(healthy and not unfit, resources.draining or leaving, *load, leads, *settings, *cpu)
 
     def _inheriting(self) -> bool:
         taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))
@@ -290,6 +291,8 @@ class Cell:
     def _lacking(self) -> str:
         """For a planned handover. The primary asks ten times a second, and goes ahead once nothing is."""
         role, runner = self.replica.role, self._resources.loop.runner
+        if self._resources.behind:
+            return "it has yet to take the latest settings"
         if runner.slow:
             return "its verifier is slow"
         if runner.unproven:

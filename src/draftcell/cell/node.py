@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from draftcell import __version__
 from draftcell.cell.cell import Cell
+from draftcell.cell.editions import EditionLinks
 from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
 from draftcell.cell.erasures.store import ErasureStore
@@ -95,6 +96,7 @@ class Node:
         greeting.workers, greeting.worker = worker
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._erasure_links = ErasureLinks(self.erasures, self._peers)
+        self.editions = EditionLinks(self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
         share = self._share = verifier if isinstance(verifier, SharedVerifier) else None
@@ -130,6 +132,7 @@ class Node:
         links = (link for cell in self.cells.values() for link in cell.links())
         self._listener.rename(fleet.prefixes, links)
         self._peers.reload(fleet)
+        self.editions.announce(fleet.edition)
         self._former.reload(fleet)
         wanted = {settings.id: settings for settings in fleet.cells}
         for cell_id in [cell_id for cell_id in self.cells if cell_id not in wanted]:

@@ -84,6 +84,15 @@ def load_text(name: str) -> Text:
         return RealText(ModelFiles(name))
 
 
+def check_weights(name: str) -> None:
+    """Raises `UserError` if a model's folder lacks its weights, or they are cut short. None is loaded."""
+    if name != STAND_IN and Path(name).is_dir():
+        with _loading(name, weights=False):
+            from draftcell.models.real.files import ModelFiles
+
+            ModelFiles(name).check_weights()
+
+
 def files_for_phones(name: str, text: Text) -> dict[str, bytes]:
     """What a client in any language needs in order to have this text. No weights are among them."""
     files = published_files(text)

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
+from draftcell.protocol.editions import EditionNews
 from draftcell.protocol.engines import NOBODY, EngineId
 from draftcell.protocol.erasures import ErasureNews
 from draftcell.protocol.lending import AboutLending
@@ -457,6 +458,7 @@ PeerMessage = (
     | Reminder
     | AboutLending
     | ErasureNews
+    | EditionNews
 )
 
 encode = msgspec.msgpack.Encoder().encode

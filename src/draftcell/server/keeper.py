@@ -8,25 +8,31 @@ from typing import Literal
 
 import msgspec
 
+from draftcell.admin.client import AdminClient
 from draftcell.disk.files import write_durably
+from draftcell.editions.denials import denials_of
 from draftcell.editions.edition import Edition, FleetFile
-from draftcell.editions.edits import address, losses, sparing
-from draftcell.editions.shelf import FILE_NAME, LOOK_EVERY_S, Shelf, kept_edition, pack
+from draftcell.editions.edits import address
+from draftcell.editions.shelf import FILE_NAME, LOOK_EVERY_S, kept_edition, pack
 from draftcell.errors import UserError
 from draftcell.protocol.admin import Concern
 from draftcell.records.client import opened
-from draftcell.records.lineage import Lineage, decoded, read_stamp
-from draftcell.records.store import EDITION, LINEAGE, Store, StoreError
+from draftcell.records.lineage import decoded
+from draftcell.records.store import ANSWER_WITHIN_S, Store, StoreError
 from draftcell.replication.context import logger
-from draftcell.server.config import Config, Launch, check_config
-from draftcell.server.preflight import check_model, check_program
+from draftcell.server import own_file
+from draftcell.server.config import Config, Launch
+from draftcell.server.later import Deny, LaterEditions, Progress, Question
+from draftcell.server.preflight import check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
-from draftcell.settings import Fleet
+from draftcell.server.store_copy import StoreCopy
+from draftcell.settings import Fleet, ServerSettings
 
 JOIN_EVERY_S = 2.0
+MOST_ASKED = 2  # other servers, for an edition
 
-Order = Literal["settings", "check", "take", "reload", "restart"]
+Order = Literal["settings", "check", "take", "reload", "restart", "catch up"]
 Obey = Callable[[Order, bytes], Awaitable[str]]
 
 
@@ -37,34 +43,27 @@ class Keeper:
         self.running = False
         self._launch, self._name, self._signals = launch, launch.name, signals
         self._path = launch.data / FILE_NAME
-        self._file = FleetFile(launch.fleet_file)
+        self._file, kept = FleetFile(launch.fleet_file), kept_edition(launch.data)
+        self._edition, self._spared = (kept, "") if kept and kept.id else own_file.for_start(self._file, kept)
+        self._later = LaterEditions(launch.data, self._file, self._edition)
         self._one_at_a_time = asyncio.Lock()
-        self._seen: object = None  # the store's mark, when nothing was left to do about it
-        self._pending = self._problem = self._unkept = self._spared = ""
-        kept = kept_edition(launch.data)
-        self._edition = kept if kept and kept.id else self._own_settings(kept)
-
-    def _own_settings(self, last: Edition | None) -> Edition:
-        """A start takes every edit of the fleet file but those that delete. To refuse it would darken its cells."""
-        file, edited = self._file, Edition(self._file.shared)
-        if last:
-            last.settings.pop("riders", None)  # which is invalid if the secret has been turned off since
-        if not (last and file.shared and (lost := losses(file.fleet(last), file.fleet(edited)))):
-            return edited
-        self._spared, spared = _unnamed(file, lost), Edition(sparing(last.settings, file.shared, lost))
-        try:
-            file.fleet(spared)
-        except UserError:  # a cell has lost its home too
-            return Edition({})
-        logger.warning("%s: %s", self._name, self._spared)
-        return spared
+        self._attached, self._news = asyncio.Event(), asyncio.Event()
+        self._pending = self._problem = self._unkept = ""
+        self._postponed = ""  # of an edition that it heard of before `apply` could tell it, and so has yet to report
+        if self._spared:
+            logger.warning("%s: %s", self._name, self._spared)
 
     async def first_fleet(self) -> Fleet:
+        self._attached.clear()
         said = ""
         while True:
             if self._edition.settings:
                 if (fleet := self._file.fleet(self._edition)).server(self._name) or not fleet.edition:
-                    return fleet
+                    self._later.rebase(self._file, self._edition, None)
+                    # A start must not fail for a later provider's missing keys, so that one comes just after it.
+                    denials = self._later.denials()._replace(riders=fleet.riders)
+                    self._later.rebase(self._file, self._edition, denials)
+                    return denials.over(fleet)
                 why = f"edition {fleet.edition} has no server of this name"
             else:
                 why = self._spared or f"{self._file.path} has only this machine's credentials"
@@ -77,7 +76,7 @@ class Keeper:
         """For a server that cannot start with what it has. True if the store had a later edition."""
         try:
             async with opened(self._file.own.records) as store:
-                found = await Shelf(store, self._file.own).read()
+                found = await StoreCopy(self._name, self._launch.data, store, self._file.own).read(self._edition)
         except StoreError as error:
             self._problem = f"the record store does not answer: {error}"
             return False
@@ -88,67 +87,111 @@ class Keeper:
         self._problem = "its secret does not open the store's" if locked else "nobody has run `draftcell apply` since"
         return False
 
-    def follow(self, config: Config, store: Store, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
-        """Call once the start is over, and so the folder is known to be this fleet's."""
-        self._config, self._store, self._reload, self._problem, self.running = config, store, reload, "", True
+    def attach(self, config: Config, store: Store, deny: Deny) -> None:
+        """Call before the phones' port opens, and once the folder is known to be this fleet's."""
+        self._config, self._later.deny, self._problem = config, deny, ""
+        self._copy = StoreCopy(self._name, self._launch.data, store, self._file.own)
+        self._attached.set()
+
+    def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
+        """Call once the start is over."""
+        self._reload, self.running = reload, True
         return asyncio.create_task(self._follow())
 
     async def _follow(self) -> None:
         first = True
         while True:
             async with self._one_at_a_time:
+                self._news.clear()
                 with suppress(UserError):  # it is a concern
-                    await self._look()
+                    self._postponed = await self._look() or ""
                 await self._keep()
             if first and self._pending and not self._unkept:  # it has missed an edition, and holds nothing yet
                 self._signals.restart()
             first = False
-            await asyncio.sleep(LOOK_EVERY_S * random.uniform(0.5, 1.5))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._news.wait(), LOOK_EVERY_S * random.uniform(0.5, 1.5))
 
     def concerns(self) -> Iterator[Concern]:
-        pending = self._pending and f"its new {self._pending} waits for `draftcell restart`"
-        return (Concern("settings", text) for text in (self._problem, self._spared, self._unkept, pending) if text)
+        unsealed = self._edition.id and "the record store's settings await its new secrets" * self._copy.resealing
+        for text in filter(None, (self._problem, self._copy.problem, self._spared, self._unkept, unsealed)):
+            yield Concern("settings", text, undone=True)
+        if self._pending:
+            yield Concern("settings", f"its new {self._pending} waits for `draftcell restart`")
 
     async def obey(self, order: Order, body: bytes = b"") -> str:
-        """Returns the edition in force as JSON, or what applies only later."""
+        """Returns the edition in force or a `Progress` as JSON, or what applies only later."""
         if order == "settings":
             return msgspec.json.encode(self._edition).decode()
+        if order == "catch up":
+            return msgspec.json.encode(await self._catch_up(msgspec.json.decode(body, type=Question))).decode()
         if order == "restart":
             await check_program()
             file = FleetFile(self._file.path)
-            check_config(self._launch, file.fleet(self._to_run(file)))
+            await check_start(self._config, file.fleet(self._to_run(file)))
             self._signals.restart()
             return ""
         if order == "check":
             return await self._check(decoded(body, Edition))
         async with self._one_at_a_time:
             try:
-                return await (self._read_again() if order == "reload" else self._take_given(decoded(body, Edition)))
+                later = await (self._read_again() if order == "reload" else self._take_given(decoded(body, Edition)))
             except UserError as error:
                 raise UserError(f"{error}; nothing was reloaded") from error
+            finally:
+                await self._keep()
+        return later or self._postponed
 
     def _to_run(self, file: FleetFile) -> Edition:
-        """Only `apply` can be told that a deletion is meant, so no edit of the server's own file may make one."""
-        if self._edition.id:
-            return self._edition
-        if lost := losses(file.fleet(self._edition), file.fleet(edited := Edition(file.shared))):
-            raise UserError(_unnamed(file, lost))
-        return edited
+        return self._edition if self._edition.id else own_file.for_reload(file, self._edition)
 
     async def _check(self, edition: Edition | None) -> str:
         if edition is None:
             raise UserError("this is no edition")
-        if (fleet := FleetFile(self._file.path).fleet(edition)).server(self._name) is None:
+        if (me := (fleet := FleetFile(self._file.path).fleet(edition)).server(self._name)) is None:
             return ""
-        me, model, running = check_config(self._launch, fleet), fleet.model_of(self._name), self._config.model
+        await check_start(self._config, fleet)
         self._config.security.read_again(fleet, me.host)
-        if not me.disk_only and (model.name, model.replies) != (running.name, running.replies):
-            await check_model(model)
         await self._config.provider.prepare(fleet.riders)
         return needs_restart(self._config, fleet)
 
+    async def _catch_up(self, question: Question) -> Progress:
+        """Find a later edition wherever that is quickest, and put its denials in force. The rest may take longer."""
+        await self._attached.wait()
+        fleet = self._file.fleet(self._edition)
+        servers = [*filter(None, map(fleet.server, question.servers))][:MOST_ASKED]
+        asked = [asyncio.create_task(self._ask(fleet, server)) for server in servers]
+        if question.servers or question.store:
+            asked.append(asyncio.create_task(self._ask(fleet, None)))
+        for answer in asyncio.as_completed(asked):
+            if self._learn(await answer):
+                self._news.set()
+                break
+        for task in asked:
+            task.cancel()
+        with suppress(UserError):  # it becomes a concern, as the whole edition is tried
+            await self._later.enforce()
+        return Progress(self._later.obeyed, stuck=bool(self._problem))
+
+    async def _ask(self, fleet: Fleet, server: ServerSettings | None) -> Edition | None:
+        """For the edition of that server, or of the store."""
+        with suppress(StoreError, UserError):
+            if server is None:
+                return (await self._copy.read(self._edition)).edition
+            async with AdminClient(fleet, reader=self._config.security.credentials, audience="admin") as admin:
+                return await admin.get(server, "/settings", Edition, ANSWER_WITHIN_S)
+        return None
+
+    def _learn(self, edition: Edition | None) -> bool:
+        if edition is not None:
+            try:
+                return self._later.add(edition)
+            except UserError as error:
+                self._problem = f"it cannot take edition {edition.id}: {error}"
+        return False
+
     async def _read_again(self) -> str:
-        file, self._seen = FleetFile(self._file.path), None
+        file = FleetFile(self._file.path)
         with suppress(UserError):  # it is a concern, and must not keep a new certificate out
             if (later := await self._look()) is not None:
                 return later
@@ -160,67 +203,54 @@ class Keeper:
         """While the record store is down. It gets the edition later, as if it had lost it."""
         if edition is None or not (edition == self._edition or edition.follows(self._edition)):
             raise UserError(f"this is no edit of its edition, {self._edition.id}")
-        return await self._take(FleetFile(self._file.path), edition)
+        self._learn(edition)
+        return await self._take_newer(edition)
 
     async def _look(self) -> str | None:
         """Bring the store's edition and this one into line. Returns what `_take` did, if that was needed."""
-        try:
-            if (mark := await self._store.mark(EDITION)) == self._seen:
-                return None
-            shelf, ours = Shelf(self._store, self._file.own), self._edition
-            found, problem, later = await shelf.read(), "", None
-            if shelf.holds(found, ours) or not (ours.id or found.value):
-                pass
-            elif not await self._is_our_store():
-                return None
-            elif found.edition and found.edition.follows(ours):
-                later = await self._take_newer(found.edition)
-            elif ours.id and found.sealed.id in ("", ours.id, *ours.past):
-                if await shelf.write(found, ours) and found.sealed.id != ours.id:
-                    logger.warning("%s: the record store had lost edition %s, and has it again", self._name, ours.id)
-            elif found.edition:
-                problem = f"edition {found.edition.id} was made with no knowledge of {ours.id}, which this server keeps"
-            else:
-                problem = f"its secret does not open edition {found.sealed.id}"
-        except StoreError:
-            return None
-        self._seen, self._problem = mark, problem and f"{problem}; run `draftcell apply`"
-        return later
-
-    async def _is_our_store(self) -> bool:
-        lineage, stamp = decoded(await self._store.read(LINEAGE), Lineage), read_stamp(self._launch.data)
-        return lineage is not None and stamp is not None and lineage.fleet == stamp.lineage.fleet
+        self._learn(await self._copy.mend(self._edition))
+        if newer := self._later.next:
+            return await self._take_newer(newer)
+        if self._later:
+            await self._later.enforce()
+        return None
 
     async def _take_newer(self, edition: Edition) -> str:
         try:
-            return await self._take(FleetFile(self._file.path), edition)
+            await self._later.enforce()
+            later, self._problem = await self._take(FleetFile(self._file.path), edition), ""
         except UserError as error:
             self._problem = f"it cannot take edition {edition.id}: {error}"
             raise
+        return later
 
     async def _take(self, file: FleetFile, edition: Edition) -> str:
         fleet = file.fleet(edition)
-        pending = needs_restart(self._config, fleet)
+        pending, me = needs_restart(self._config, fleet), fleet.server(self._name)
         if pending == "records" or (pending and not edition.id):
             raise UserError(f"{pending}: changing this needs a restart")
+        if pending and me and edition != self._edition:  # the next start will have no other
+            await check_start(self._config, fleet)
+        if self._later:
+            fleet = self._later.denials().over(fleet)
         later = await self._reload(until_restart(self._config, fleet))
-        self._file, self._edition, self._pending, self._seen, self._spared = file, edition, pending, None, ""
+        self._file, self._edition, self._pending, self._spared = file, edition, pending, ""
+        self._later.rebase(file, edition, denials_of(fleet))
+        await self._later.enforce()
         await self._keep()
-        me = fleet.server(self._name)
-        if pending and me and address(me) != address(self._config.server) and not self._unkept:
-            self._signals.restart()  # since no command could reach it now
+        self._copy.use(file.own)
+        if self._copy.resealing and self._learn(await self._copy.mend(edition)):
+            self._news.set()
+        moved = me and address(me) != address(self._config.server)  # so no command could reach it now
+        if pending and (moved or (pending == "model" and self._name in edition.overdue)) and not self._unkept:
+            self._signals.restart()
         return later
 
     async def _keep(self) -> None:
         try:
             if await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
                 await asyncio.to_thread(write_durably, self._path, pack(self._edition))
+            await self._later.keep()
             self._unkept = ""
         except OSError as error:
             self._unkept = f"cannot write {self._path}, so it would restart with older settings: {error.strerror}"
-
-
-def _unnamed(file: FleetFile, lost: list[str]) -> str:
-    return (
-        f"an edit of {file.path} deletes saved sessions, which only `draftcell apply --deleting {' '.join(lost)}` does"
-    )

@@ -1,4 +1,4 @@
-"""What a server finds out in another process, before it agrees to a new model or to a restart."""
+"""What a server finds out before it agrees to a restart, or to settings that it will use only after one."""
 
 import sys
 
@@ -6,10 +6,12 @@ import msgspec
 
 from draftcell import __version__
 from draftcell.errors import UserError
-from draftcell.models.load import load_text
+from draftcell.models.load import check_weights, load_text
 from draftcell.models.standin.recording import load_recording
+from draftcell.net.gate import listening_socket
+from draftcell.server.config import Config, check_config
 from draftcell.server.errands import run_errand
-from draftcell.settings import ModelSettings
+from draftcell.settings import PORTS, Fleet, ModelSettings
 
 
 async def check_program() -> None:
@@ -18,8 +20,23 @@ async def check_program() -> None:
         raise UserError(f"it runs {__version__}, but what is installed says: {said}. A new release needs `upgrade`")
 
 
+async def check_start(config: Config, fleet: Fleet) -> None:
+    """Raises `UserError` if this server could not start again on those settings, as far as it can tell."""
+    me, old = check_config(config.launch, fleet), config.server
+    held, model = {getattr(old, key) for key in PORTS}, fleet.model_of(me.name)
+    for key in PORTS[me.disk_only :]:
+        port = getattr(me, key)
+        listening_socket(config.launch.listen or me.host, 0 if port in held else port).close()
+    if not me.disk_only and (old.disk_only or _files(model) != _files(config.model)):
+        await check_model(model)
+
+
+def _files(model: ModelSettings) -> object:
+    return model.name, model.replies, model.absent
+
+
 async def check_model(model: ModelSettings) -> None:
-    """Only its tokenizer is loaded, since the weights may not fit beside those in use."""
+    """Only its tokenizer is loaded, since the weights may not fit beside those in use. Their files are looked over."""
     await run_errand(__name__, msgspec.json.encode(model))
 
 
@@ -27,6 +44,8 @@ if __name__ == "__main__":
     settings = msgspec.json.decode(sys.argv[1], type=ModelSettings)
     try:
         load_recording(settings.replies) if settings.replies else load_text(settings.name)
+        if not settings.absent:
+            check_weights(settings.name)
     except UserError as error:
         print(*str(error).split(), file=sys.stderr)
         sys.exit(2)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from draftcell.cell.node import Node
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
+from draftcell.editions.denials import Denials
 from draftcell.engine.batch_event import batch_event
 from draftcell.engine.runner import OnBatch
 from draftcell.errors import UserError
@@ -26,6 +27,8 @@ from draftcell.ports import Acceptor, Dialled, ErasureFile, Network, Receiver
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_store
+from draftcell.records.identity import CheckedStore
+from draftcell.records.lineage import Lineage
 from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
@@ -37,6 +40,7 @@ from draftcell.server.crowding import follow_crowding
 from draftcell.server.front.port import PhonePort, attach
 from draftcell.server.host import HostChecks
 from draftcell.server.keeper import Keeper, Obey
+from draftcell.server.keeping_up import KeepingUp
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Publisher, Reloader
 from draftcell.server.signals import Signals
@@ -81,11 +85,19 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
         stack.push_async_callback(phones.close)
         trial = TrialRecord(launch.data)
         held = await _take_holdings(config, trial, clock, stack, signals)
-        node = start_node(config, clock, held, stack, batch_recorder(config, held.verifier))
+        node = start_node(config, clock, held, keeper.obey, stack, batch_recorder(config, held.verifier))
         disk_only = config.server.disk_only
         # Before it has a cell to stall.
         texts = {} if disk_only else files_for_phones(config.model.name, held.verifier.text)
         reloader = follow_files(config, node, held.store, phones, stack)
+
+        async def deny(denials: Denials) -> None:
+            try:
+                await reloader.deny(denials)
+            finally:
+                await phones.allow_origins(node.resources.fleet)
+
+        keeper.attach(config, CheckedStore(held.store, held.binding.expected), deny)
         checks = node.host_concerns
         node.host_concerns = lambda: (*checks(), *keeper.concerns())
         app = admin_app(node, config.security.credentials, keeper.obey, phones.pid)
@@ -100,7 +112,7 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
             reloader.open_directory()
         crowding = follow_crowding([phones.pid], list, partial(setattr, node, "crowded"))
         stack.callback(asyncio.create_task(crowding).cancel)
-        stack.callback(keeper.follow(config, held.store, reloader.reload).cancel)
+        stack.callback(keeper.follow(reloader.reload).cancel)
         # Last, since whoever is told that it serves must find the phones' port open.
         await stack.enter_async_context(admin_port(app, config.host, config.server.admin_port, config.security))
         job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(config.server)}"
@@ -153,6 +165,7 @@ def start_node(
     config: Config,
     clock: RealClock,
     held: Holdings,
+    obey: Obey,
     stack: contextlib.AsyncExitStack,
     on_batch: OnBatch | None,
     worker: tuple[Workers, int] = (ONE, 0),
@@ -174,7 +187,14 @@ def start_node(
             copy.stall()
     disk.keep_stamp = binding.keep_stamp
     disk.in_memory = lambda cell: node.copies[cell].remnant()
-    binding.follow(lambda lineage: node.belong_to(lineage.fleet, lineage.generation, store.site))
+    stack.callback((keeping_up := KeepingUp(node, obey)).start().cancel)
+
+    def bound(lineage: Lineage) -> None:
+        node.belong_to(lineage.fleet, lineage.generation, store.site)
+        if binding.expected.cluster:
+            keeping_up.store_answers()
+
+    binding.follow(bound)
     return node
 
 

@@ -62,6 +62,16 @@ class ModelFiles:
             weights.data = weights.data.clone()
         return network
 
+    def check_weights(self) -> None:
+        indexes = (json.loads(path.read_text("utf-8")) for path in self.folder.glob("*.index.json"))
+        sets = [{self.folder / "model.safetensors"}, {self.folder / "pytorch_model.bin"}]
+        sets += [{self.folder / name for name in index.get("weight_map", {}).values()} for index in indexes]
+        whole = [each for each in sets if all(path.exists() for path in each)]
+        if not whole:
+            raise UserError(f"{self.folder}: some of the model's weights are missing")
+        for path in sorted(whole[0]):
+            _check_weights(path)
+
     def _load(self, loader: Any, **options: object) -> Any:
         try:
             return loader.from_pretrained(self.folder, **options)

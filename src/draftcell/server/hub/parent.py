@@ -87,12 +87,13 @@ class Parent:
         signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
         await process.listen_for_peers(config, partial(Caller, self._peers_of), stack)
         await self.crew.start()
+        self.keeper.attach(config, self._store, self.deny)
         listening_socket(config.host, config.server.port).close()  # fronts would share a port that is taken
         await asyncio.gather(*(front.listen(self._fleet) for front in self.fronts))
         await asyncio.gather(*(front.publish(self._fleet, texts) for front in self.fronts))
         self.published = True
         self.crew.tell("published", self.fronts[0].files)
-        stack.callback(self.keeper.follow(config, self._store, self.reload).cancel)
+        stack.callback(self.keeper.follow(self.reload).cancel)
         port_of_admin = admin_port(parent_app(self), config.host, config.server.admin_port, config.security)
         await stack.enter_async_context(port_of_admin)
         url = self._fleet.phone_url(config.server)

@@ -113,7 +113,7 @@ class Worker:
         part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
         stack.callback((disk := DataFolder(launch.data, fleet.retention_s, _end, part)).close)
         holdings = process.Holdings(self._verifier, store, binding, records, disk, parent)
-        self._node = process.start_node(config, clock, holdings, stack, None, (brief.workers, brief.number))
+        self._node = process.start_node(config, clock, holdings, self._obey, stack, None, (brief.workers, brief.number))
         self._reloader = process.follow_files(config, self._node, store, parent, stack)
         self._node.succeed(brief.standing)
         self._report()

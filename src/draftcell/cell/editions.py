@@ -1,0 +1,54 @@
+"""Editions between servers. A link begins with the number of the sender's, and then carries each new one.
+
+So whatever a server says after it has taken an edition comes behind the news of it. One that was away cannot get a
+write confirmed, or be handed a cell, without learning that it has missed something.
+"""
+
+from collections.abc import Callable
+
+from draftcell.cell.peers import Peers
+from draftcell.protocol.editions import EditionNews
+from draftcell.protocol.peer import Member, PeerMessage
+from draftcell.settings import edition_number
+
+HEARD_WITHIN_S = 2.0  # a server that has since died may have had the only copy, so it is not waited for
+
+
+class EditionLinks:
+    """Stands between `Peers` and its receiver, and owns the list of servers that have later editions."""
+
+    def __init__(self, peers: Peers) -> None:
+        self.number = 0
+        self.on_news: Callable[[], object] = bool
+        self._peers = peers
+        self._ahead: dict[str, tuple[int, float]] = {}  # by server: its edition's number, and when it was last heard
+        self._deliver, peers.receive = peers.receive, self._receive
+        opening = peers.opening
+        peers.opening = lambda: [EditionNews(0, self.number), *opening()] if self.number else opening()
+
+    def announce(self, edition: str) -> None:
+        if self.number != (number := edition_number(edition)):
+            self.number = number
+            self._ahead = {name: theirs for name, theirs in self._ahead.items() if theirs[0] > number}
+            for process in list(self._peers.outbound):
+                self._peers.send_to(process, EditionNews(0, number), one_off=True)
+
+    def ahead_of(self, number: int) -> list[str]:
+        """The servers in touch that have a later edition than that, the latest first."""
+        since, known = self._peers.clock.time() - HEARD_WITHIN_S, self._ahead
+        names = (name for name, (theirs, at) in known.items() if theirs > number and at > since)
+        return sorted(names, key=known.__getitem__, reverse=True)
+
+    def _receive(self, sender: Member, message: PeerMessage) -> None:
+        if type(message) is EditionNews:
+            self._hear(sender.name, message.number)
+            return
+        if sender.name in self._ahead:
+            self._hear(sender.name, self._ahead[sender.name][0])
+        self._deliver(sender, message)
+
+    def _hear(self, name: str, number: int) -> None:
+        self._ahead.pop(name, None)
+        if number > self.number:
+            self._ahead[name] = number, self._peers.clock.time()
+            self.on_news()

@@ -1,0 +1,83 @@
+"""What a node does when there may be a later edition than its server's (journal/serving-on-the-latest-denials.md).
+
+It has the keeper look, and holds phones' requests until the keeper has that edition's denials in force. If that cannot
+be done, or the rest of the edition cannot be taken, the node leaves its cells to the servers that have it.
+"""
+
+import asyncio
+from math import inf
+from time import monotonic
+
+import msgspec
+
+from draftcell.cell.health import probes
+from draftcell.cell.node import Node
+from draftcell.server.keeper import Obey
+from draftcell.server.later import Progress, Question
+
+SOONEST_S, SLOWEST_S = 0.1, 2.0  # between two questions
+STUCK_S = 3.0
+OUT_OF_TOUCH_S = probes.EVERY_S + 1.5
+
+
+class KeepingUp:
+    """Owns the barrier before phones' requests, and the node's word on whether it should lead."""
+
+    def __init__(self, node: Node, obey: Obey) -> None:
+        self._editions, self._resources, self._obey = node.editions, node.resources, obey
+        self._progress = Progress(0, stuck=False)
+        self._wanted = asyncio.Event()
+        self._store_heard_at = -inf
+        self._store_due = False
+        self._starting = False  # every server may have been down for an edit, and then only the store knows of it
+        self._down_since = inf
+        node.editions.on_news = self._review
+
+    def start(self) -> asyncio.Task[None]:
+        task = asyncio.create_task(self._run())
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.result())  # or requests would wait for ever
+        return task
+
+    async def _run(self) -> None:
+        pause_s = SOONEST_S
+        while True:
+            await self._wanted.wait()
+            self._wanted.clear()
+            question = Question(self._editions.ahead_of(self._progress.obeyed), self._store_due)
+            self._store_due = False
+            answer = await self._obey("catch up", msgspec.json.encode(question))
+            self._progress = msgspec.json.decode(answer, type=Progress)
+            self._starting &= not question.store
+            self._review()
+            if self._resources.behind:
+                await self._rest(pause_s)
+            pause_s = min(2 * pause_s, SLOWEST_S) if self._resources.behind else SOONEST_S
+
+    async def _rest(self, seconds: float) -> None:
+        """Unless requests begin to wait."""
+        was_since = self._down_since
+        for _ in range(round(seconds / SOONEST_S)):
+            if self._down_since == was_since and self._resources.behind:
+                await asyncio.sleep(SOONEST_S)
+                self._review()
+
+    def store_answers(self) -> None:
+        """After a start, a pause or a cut, the store may have an edition that no server in reach has."""
+        before, self._store_heard_at = self._store_heard_at, monotonic()
+        if self._store_heard_at > before + OUT_OF_TOUCH_S:
+            self._starting |= before == -inf
+            self._store_due = True
+            self._wanted.set()
+            self._review()
+
+    def _review(self) -> None:
+        resources, barrier, now = self._resources, self._resources.listener.barrier, monotonic()
+        if self._starting or self._editions.ahead_of(self._progress.obeyed):
+            barrier.down, self._down_since = True, min(self._down_since, now)
+        elif barrier.down:
+            self._down_since = inf
+            barrier.lift()
+        resources.behind = bool(self._editions.ahead_of(self._editions.number))
+        resources.stuck = resources.behind and (self._progress.stuck or now > self._down_since + STUCK_S)
+        if resources.behind:
+            self._wanted.set()

@@ -1,0 +1,92 @@
+"""The editions that a server knows of and has not taken. What they deny is in force all the same, and is kept."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from draftcell.disk.files import write_durably
+from draftcell.editions.denials import Denials, denials_of
+from draftcell.editions.edition import Edition, FleetFile, latest
+from draftcell.errors import UserError
+from draftcell.records.lineage import decoded
+from draftcell.settings import edition_number
+
+FILE_NAME = "later-settings.json"
+
+Deny = Callable[[Denials], Awaitable[None]]
+
+
+class Question(Struct):
+    """From a node that may have missed an edition."""
+
+    servers: list[str]  # that say that they have a later one
+    store: bool  # it answers, after a time in which it did not
+
+
+class Progress(Struct):
+    obeyed: int  # the number of the latest edition whose denials are in force
+    stuck: bool  # it has tried to take one, and cannot
+
+
+class LaterEditions:
+    """Owns those editions and their file. Denials have a lock of their own, since a reload can take minutes."""
+
+    deny: Deny
+
+    def __init__(self, folder: Path, file: FleetFile, taken: Edition) -> None:
+        self.obeyed = 0
+        self._path = folder / FILE_NAME
+        self._saved: list[Edition] = []
+        with suppress(OSError):  # the store and the other servers have them too
+            self._saved = decoded(self._path.read_bytes(), list[Edition]) or []
+        self._known = self._saved
+        self._denying = asyncio.Lock()
+        self.rebase(file, taken, None)
+
+    def rebase(self, file: FleetFile, taken: Edition, in_force: Denials | None) -> None:
+        """The server has started or reloaded, with that edition and those denials."""
+        known, self._known = self._known, []
+        self._file, self._taken, self._in_force = file, taken, in_force
+        for edition in known:
+            with suppress(UserError):
+                self.add(edition)
+
+    def add(self, edition: Edition) -> bool:
+        """True if it is news. Raises `UserError` if it makes no sense beside this machine's own keys."""
+        known = [self._taken, *self._known]
+        if not edition.id or any(edition.id == each.id or each.follows(edition) for each in known):
+            return False
+        self._file.fleet(edition)
+        self._known = sorted(latest([*self._known, edition]), key=lambda each: -edition_number(each.id))
+        return True
+
+    @property
+    def next(self) -> Edition | None:
+        """The one to take. Any other was made with no knowledge of it."""
+        return next((each for each in self._known if each.follows(self._taken)), None)
+
+    def denials(self) -> Denials:
+        return denials_of(*map(self._file.fleet, [self.next or self._taken, *self._known]))
+
+    def __bool__(self) -> bool:
+        return bool(self._known)
+
+    async def enforce(self) -> None:
+        async with self._denying:
+            while (wanted := self.denials()) != self._in_force:
+                self._in_force = wanted  # unless a reload ends meanwhile
+                try:
+                    await self.deny(wanted)
+                except UserError:
+                    self._in_force = None
+                    raise
+            self.obeyed = max(edition_number(each.id) for each in (self._taken, *self._known))
+
+    async def keep(self) -> None:
+        if (known := self._known) != self._saved:
+            await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(known))
+            self._saved = known

@@ -1,0 +1,36 @@
+"""Until a fleet's first `apply`, each server runs on its own fleet file.
+
+Only `apply` can be told that a deletion is meant, so no edit of that file may make one.
+"""
+
+from draftcell.editions.edition import Edition, FleetFile
+from draftcell.editions.edits import losses, sparing
+from draftcell.errors import UserError
+
+
+def for_reload(file: FleetFile, last: Edition) -> Edition:
+    if lost := _lost(file, last):
+        raise UserError(_unnamed(file, lost))
+    return Edition(file.shared)
+
+
+def for_start(file: FleetFile, last: Edition | None) -> tuple[Edition, str]:
+    """All of the edit but what deletes, and what to say of that. To refuse the start would darken its cells."""
+    if not (last and file.shared and (lost := _lost(file, last))):
+        return Edition(file.shared), ""
+    spared = Edition(sparing(last.settings, file.shared, lost))
+    try:
+        file.fleet(spared)
+    except UserError:  # a cell has lost its home too, so the server waits for an edition
+        spared = Edition({})
+    return spared, _unnamed(file, lost)
+
+
+def _lost(file: FleetFile, last: Edition) -> list[str]:
+    before = Edition(last.settings | {"riders": None})  # which is invalid if the secret has been turned off since
+    return losses(file.fleet(before), file.fleet(Edition(file.shared)))
+
+
+def _unnamed(file: FleetFile, lost: list[str]) -> str:
+    command = f"draftcell apply --deleting {' '.join(lost)}"
+    return f"an edit of {file.path} deletes saved sessions, which only `{command}` does"

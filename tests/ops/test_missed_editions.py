@@ -1,0 +1,140 @@
+"""A server that was away for an edit obeys its denials at once, and takes the rest only if it could start on it."""
+
+import asyncio
+import json
+import signal
+import socket
+import sqlite3
+from contextlib import closing, contextmanager
+
+import aiohttp
+import pytest
+from identity import Signer, key_set, rider_settings
+from msgspec.structs import replace
+from real_fleet import first_tokens, real_fleet, until
+
+from draftcell.protocol import phone as wire
+from draftcell.settings import ModelSettings, load_fleet, save_fleet
+
+pytestmark = pytest.mark.cluster
+
+REQUEST, REVOKED = wire.Request("Next train?", 1, 20), f"{wire.DENIED}the token has been revoked"
+LINE = '{"prompt": [1, 9], "reply": [7, 2], "guesses": [[7, 8], [5, 2]], "confidences": [[0.6, 0.1], [0.4, 0.3]]}\n'
+with_and_without_workers = pytest.mark.parametrize("workers", [{}, {"a": 2}])
+
+
+def apply(fleet, **changes):
+    desk = fleet.folder / "desk.toml"
+    save_fleet(desk, replace(load_fleet(desk if desk.exists() else fleet.file), **changes))
+    return fleet.run("apply", file=desk)
+
+
+def answer(fleet, name, token="rider", origin=None):
+    """What one link that asks for REQUEST gets from that server: "text", or why it was closed."""
+
+    async def ask():
+        url = fleet.settings.phone_url(fleet.settings.server(name))
+        async with aiohttp.ClientSession() as http, http.ws_connect(url, origin=origin, ssl=fleet.tls or True) as link:
+            for message in (wire.Hello(wire.VERSION, 0, token), wire.Ask(1, REQUEST)):
+                await link.send_bytes(wire.encode(message))
+            while (heard := await link.receive()).type == aiohttp.WSMsgType.BINARY:
+                if isinstance(message := wire.to_phone.decode(heard.data), wire.Ack) and message.tokens:
+                    return "text"
+            return heard.extra
+
+    return asyncio.run(asyncio.wait_for(ask(), 40))
+
+
+@contextmanager
+def store_down(fleet):
+    with closing(sqlite3.connect(fleet.folder / "records.sqlite", isolation_level=None, timeout=30)) as db:
+        db.execute("BEGIN EXCLUSIVE")
+        yield
+
+
+@with_and_without_workers
+def test_a_home_that_lacks_a_file_obeys_the_denials_and_leads_nothing(tmp_path, workers):
+    with real_fleet(tmp_path, workers=workers) as fleet:
+        fleet.kill("a")
+        (published := tmp_path / "map.bin").write_text("a map")
+        edit = {"publish": {"map": str(published)}, "origins": ("https://app.example",), "revoked": ("rider",)}
+        assert apply(fleet, **edit).returncode == 3
+        published.unlink()
+        fleet.start("a")
+        fleet.opened()
+        assert answer(fleet, "a") == REVOKED
+        until(lambda: "cannot take edition" in fleet.http("a", "/status")[1])
+        with pytest.raises(aiohttp.WSServerHandshakeError):
+            answer(fleet, "a", "other", origin="http://localhost")
+        until(lambda: fleet.cell("a")["role"] == "standby")
+        assert fleet.run("status").returncode == 3
+
+        assert apply(fleet, revoked=("rider", "thief")).returncode == 1  # no server has the file now
+        assert [answer(fleet, name, "thief") for name in "abc"] == [REVOKED] * 3
+        assert fleet.cell("a")["role"] == "standby"
+        for name in "abc":
+            fleet.kill(name)
+        with store_down(fleet):
+            fleet.start("a")
+            fleet.opened()
+            assert answer(fleet, "a", "thief") == REVOKED
+
+        published.write_text("a map")
+        fleet.start("b"), fleet.start("c")
+        fleet.settled("a")
+
+
+@with_and_without_workers
+def test_a_primary_that_was_paused_hears_of_a_revocation_from_its_standbys_while_the_store_is_down(tmp_path, workers):
+    with real_fleet(tmp_path, workers=workers) as fleet:
+        assert apply(fleet).returncode == 0
+        with store_down(fleet):
+            (paused := fleet.servers["a"].process).send_signal(signal.SIGSTOP)
+            assert apply(fleet, revoked=("rider",)).returncode == 3
+            paused.send_signal(signal.SIGCONT)
+            until(lambda: json.loads(fleet.http("a", "/settings")[1])["settings"].get("revoked"))
+            assert answer(fleet, "a") == REVOKED
+
+
+def test_servers_that_were_all_down_for_a_revocation_never_serve_the_name_once_the_store_is_back(tmp_path):
+    with real_fleet(tmp_path, "ab") as fleet:
+        asyncio.run(first_tokens(fleet, REQUEST))
+        assert apply(fleet).returncode == 0
+        fleet.kill("a"), fleet.kill("b")
+        assert apply(fleet, revoked=("rider",)).returncode == 3
+        with store_down(fleet):
+            fleet.start("a"), fleet.start("b")
+            fleet.opened()
+            until(lambda: all("the record store fails" in fleet.http(name, "/status")[1] for name in "ab"))
+        leader = until(lambda: next((name for name in "ab" if fleet.cell(name).get("serving")), None))
+        assert answer(fleet, leader) == REVOKED
+
+
+def test_a_server_that_lacks_the_new_providers_keys_stops_trusting_the_old(tmp_path):
+    (first := tmp_path / "old.json").write_text(key_set(old := Signer("old")))
+    (second := tmp_path / "new.json").write_text(key_set(Signer("new")))
+    with real_fleet(tmp_path, secure=True, riders=rider_settings(first)) as fleet:
+        fleet.kill("a")
+        assert apply(fleet, riders=rider_settings(second)).returncode == 3
+        second.unlink()
+        fleet.start("a")
+        fleet.opened()
+        until(lambda: "cannot take edition" in fleet.http("a", "/status")[1])
+        assert "cannot be checked" in answer(fleet, "a", old.token())
+
+
+def test_no_edition_that_a_server_could_not_start_on_replaces_the_one_that_works(tmp_path):
+    with real_fleet(tmp_path) as fleet, socket.create_server(("127.0.0.1", next(fleet.ports))) as taken:
+        a, b, c = fleet.settings.servers
+        (replies := tmp_path / "model-2.jsonl").write_text(LINE)
+        for edit, why in [
+            ({"servers": (a, b, replace(c, port=taken.getsockname()[1]))}, "cannot listen on"),
+            ({"servers": (a, b, c), "model": ModelSettings(replies=str(replies))}, "model-2.jsonl"),
+        ]:
+            fleet.kill("c")
+            assert apply(fleet, **edit).returncode == 3
+            if "model" in edit:
+                replies.unlink()
+            fleet.start("c")
+            fleet.opened()
+            until(lambda: why in fleet.http("c", "/status")[1])  # noqa: B023
