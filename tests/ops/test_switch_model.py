@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ from contextlib import contextmanager
 
 import pytest
 from msgspec.structs import replace
-from real_fleet import real_fleet, until
+from real_fleet import OPEN, real_fleet, until
 
 from draftcell.client import Request, find_station
 from draftcell.lab.check.target import target_reply
@@ -51,10 +52,10 @@ def judged_riders(fleet):
         riding.result()
 
 
-def switch(fleet, **changes):
+def switch(fleet, code=0, **changes):
     fleet.write(replace(fleet.settings, edition=load_fleet(fleet.file).edition, **changes))
     done = fleet.run("switch-model", within_s=180)
-    assert done.returncode == 0, done.stderr
+    assert done.returncode == code, done.stderr
     return done.stdout
 
 
@@ -62,11 +63,22 @@ def test_the_whole_fleet_changes_with_a_server_dead_which_follows_when_it_return
     with real_fleet(tmp_path, "abcde") as fleet, judged_riders(fleet) as settles_on:
         fleet.kill("e")
         assert settles_on(OLD)
-        assert "[hash, seed 2] runs on a, b, c" in switch(fleet, model=NEW)
+        assert "[hash, seed 2] runs on a, b, c" in switch(fleet, 3, model=NEW)
         assert settles_on(NEW)
         fleet.start("e")
         until(lambda: fleet.cell("e") and "seed 2" in fleet.http("e", "/status")[1])
         assert "restarted" not in switch(fleet)
+
+
+def test_a_server_that_was_only_paused_follows_too_even_after_a_later_edit(tmp_path):
+    with real_fleet(tmp_path, "abcde") as fleet:
+        (paused := fleet.servers["e"].process).send_signal(signal.SIGSTOP)
+        switch(fleet, 3, model=NEW)
+        fleet.write(replace(load_fleet(fleet.file), revoked=("thief",)))
+        assert fleet.run("apply").returncode == 3
+        paused.send_signal(signal.SIGCONT)
+        until(lambda: fleet.log("e").count(OPEN) == 2, within_s=60)
+        assert "seed 2" in fleet.http("e", "/status")[1]
 
 
 def test_a_pilot_restarts_two_servers_and_can_be_undone(tmp_path):

@@ -2,24 +2,35 @@
 
 import asyncio
 import sys
+from pathlib import Path
 
 from draftcell.admin.causes import some
 from draftcell.admin.client import AdminClient, answering
 from draftcell.cli.apply import apply_file
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
+from draftcell.cli.reload import reload_all
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll
 from draftcell.editions.current import current_fleet
+from draftcell.editions.edition import FleetFile, next_edition
+from draftcell.editions.shelf import Shelf
+from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
+from draftcell.records.client import opened_for_command
 from draftcell.settings import Fleet
 
 
 def switch_model(
-    *, fleet: FleetPath = LOCAL_FLEET, without: Several | None = None, timeout_s: Seconds = WHOLE_WITHIN_S
+    *,
+    fleet: FleetPath = LOCAL_FLEET,
+    without: Several | None = None,
+    over: Several | None = None,
+    timeout_s: Seconds = WHOLE_WITHIN_S,
 ) -> None:
     """Apply the fleet file, and restart in safe groups the servers whose `[model]` or `[pilot]` it changes.
 
-    Running replies finish on the model that began them, and its last verifiers wait for that. A dead server takes the
-    new model when it returns. To undo a change, finished or not, put the file back and run this again.
+    Running replies finish on the model that began them, and its last verifiers wait for that.
+    If a server does not answer, this exits with 3, and that one changes when it returns.
+    To undo a change, finished or not, edit `[model]` back and run this again.
 
     Example: `draftcell switch-model --fleet fleet.toml`
 
@@ -27,25 +38,48 @@ def switch_model(
     ----------
     without
         Servers to pass over, such as one that could not start the new model.
+    over
+        Editions to replace, although the file is not an edit of them, as when an older copy has been put back.
     timeout_s
         How long a group has to load its model and be whole again, once it has drained.
     """
-    if (code := asyncio.run(apply_file(fleet))) not in (0, ONLY_ABSENT):
+    if (code := asyncio.run(apply_file(fleet, over=over or ()))) not in (0, ONLY_ABSENT):
         sys.exit(code)
     settings = current_fleet(fleet)
-    sys.exit(asyncio.run(_switch(settings, [named_server(settings, name).name for name in without or ()], timeout_s)))
+    excused = [named_server(settings, name).name for name in without or ()]
+    sys.exit(asyncio.run(_switch(fleet, settings, excused, timeout_s)))
 
 
-async def _switch(fleet: Fleet, without: list[str], timeout_s: float) -> int:
+async def _switch(path: Path, fleet: Fleet, without: list[str], timeout_s: float) -> int:
     outdated = [name for name, status in (await _running(fleet)).items() if status.outdated]
     if outdated and (code := await roll(fleet, outdated, without, timeout_s=timeout_s)):
         return code
     running = await _running(fleet)
     for engine in dict.fromkeys(status.engine for status in running.values() if status.engine):
         print(f"[{engine}] runs on {some([name for name, status in running.items() if status.engine == engine])}")
-    if left := [name for name, status in running.items() if status.outdated and name not in without]:
-        print(f"{some(left)} will change at the next start, since a drained server is passed over", file=sys.stderr)
-    return 0
+    done = {name for name, status in running.items() if status.edition == fleet.edition and not status.outdated}
+    left = [name for name in fleet.ring if name not in (*done, *without)]
+    if drained := [name for name in left if name in running and running[name].draining]:
+        print(f"{some(drained)} will change at the next start, since a drained server is passed over", file=sys.stderr)
+    if absent := [name for name in left if name not in drained]:
+        await _leave_word(path, fleet, absent)
+        print(f"{some(absent)} did not answer; each changes by itself when it starts or returns", file=sys.stderr)
+    return ONLY_ABSENT if left else 0
+
+
+async def _leave_word(path: Path, fleet: Fleet, absent: list[str]) -> None:
+    """One that is only paused or cut off never starts again, and could not tell this from an edit that must wait."""
+    async with opened_for_command(fleet.records) as store:
+        found = await (shelf := Shelf(store, fleet)).read()
+        last = found.edition if found.sealed.id == fleet.edition else None
+        if last and {*absent} <= {*last.overdue}:
+            return
+        if not (last and await shelf.write(found, edition := next_edition(last.settings, [last], absent))):
+            raise UserError("the record store's settings changed meanwhile, so run this again")
+    file = FleetFile(path)
+    if file.base == last.id and (trouble := file.note_base(edition.id)):
+        print(trouble, file=sys.stderr)
+    await reload_all(fleet, [server for server in fleet.servers if server.name not in absent])
 
 
 async def _running(fleet: Fleet) -> dict[str, ServerStatus]:
