@@ -46,7 +46,7 @@ class Registry:
     async def allows(self, model: str) -> bool:
         """Whether a server may run that model. Before the first server has upgraded it, a fleet has only one."""
         stored = decoded((await self._look(patient=False))[0].lineage, Lineage)
-        return stored is not None and (stored.model == model or stored.release == __version__)
+        return stored is not None and (stored.model == model or stored.release != "0")
 
     async def note_servers(self, found: Identity) -> None:
         noted = await self._store.read(SERVERS, found)
