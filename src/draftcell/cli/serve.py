@@ -7,13 +7,15 @@ import uvloop
 from cyclopts import Parameter, validators
 
 from draftcell.errors import UserError
-from draftcell.net.process import prepare
+from draftcell.net.process import exit_within, prepare
 from draftcell.net.tls import authorities_hidden
 from draftcell.protocol.workers import MOST_WORKERS
 
 with authorities_hidden():
     from draftcell.server.config import Launch
     from draftcell.server.start import run_server
+
+EXIT_WITHIN_S = 1.0
 
 
 def serve(
@@ -53,4 +55,9 @@ def serve(
     if not all(detours.values()):
         raise UserError("--via takes PEER=HOST:PORT")
     prepare()
-    uvloop.run(run_server(Launch(fleet, name, data, listen, history, detours, workers)))
+
+    async def run() -> None:
+        await run_server(Launch(fleet, name, data, listen, history, detours, workers))
+        exit_within(EXIT_WITHIN_S)
+
+    uvloop.run(run())

@@ -18,6 +18,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from draftcell.disk.cell_files import NO_CHANGE, CellFiles
+from draftcell.disk.threads import watched
 from draftcell.errors import BrokenPromiseError, UserError
 from draftcell.ports import Compaction
 
@@ -67,7 +68,8 @@ class CellQueue:
         self._warn_at = 0.0
         self._closing = threading.Event()
         self._turns: SimpleQueue[bool] = SimpleQueue()  # False ends the thread
-        self.thread = threading.Thread(target=self._run, name=f"writes to {files.path.name}", daemon=True)
+        run = watched(self._loop, self._run)
+        self.thread = threading.Thread(target=run, name=f"writes to {files.path.name}", daemon=True)
         self.thread.start()
         if link is not None:
             self._loop.add_reader(link.fileno(), self._answered, link)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from draftcell.disk.files import look, unusable, write_durably
+from draftcell.disk.files import look, write_durably
 from draftcell.disk.frames import scan, seal_all
 from draftcell.disk.layout import ERASURES
 from draftcell.disk.writer_process import version
@@ -32,11 +32,13 @@ class ErasureLog:
         self._left: tuple[int, ...] | None = self._version()  # as this process last left it, or None if it is damaged
         try:
             bodies = [body or b"" for _, _, body in scan(self._path.read_bytes() if self._left else b"")]
-        except OSError as error:
-            raise unusable(folder, error) from None
+        except OSError:
+            bodies = [b""]
         self._synced = b"".join(body for body in bodies if len(body) == ERASURE_BYTES)
         if len(self._synced) < len(bodies) * ERASURE_BYTES:
-            log.warning("%s is damaged; the record store and the other servers will fill it in", self._path)
+            log.warning(
+                "%s is damaged or unreadable; the record store and the other servers will fill it in", self._path
+            )
             self._left = None
 
     def load_erasures(self) -> bytes:

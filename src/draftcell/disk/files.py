@@ -74,7 +74,8 @@ def lock(path: Path, shared: bool = False) -> int:
 
 
 def unusable(path: Path, error: Exception) -> UserError:
-    return UserError(f"{path}: cannot use the data folder: {getattr(error, 'strerror', error)}")
+    file = f" ({name})" if (name := getattr(error, "filename", None)) and str(name) != str(path) else ""
+    return UserError(f"{path}: cannot use the data folder: {getattr(error, 'strerror', error)}{file}")
 
 
 def is_full(folder: Path) -> bool:

@@ -21,6 +21,7 @@ from draftcell.disk.cell_queue import RETRY_EVERY_S, WARN_EVERY_S, CellQueue
 from draftcell.disk.conversion import convert
 from draftcell.disk.files import is_full, leads_to, lock, reopen, unusable
 from draftcell.disk.reader import SegmentReader
+from draftcell.disk.threads import watched
 from draftcell.disk.writer import Writer
 from draftcell.errors import UserError
 from draftcell.ports import ArchiveReader, Compaction, Stored
@@ -95,10 +96,10 @@ class DataFolder:
         self._mending = threading.Lock()
         self._closing = threading.Event()
         self._sweeper = ThreadPoolExecutor(1, "data folder sweeper")
-        threading.Thread(target=self._check, name="data folder checker", daemon=True).start()
+        threading.Thread(target=watched(self._loop, self._check), name="data folder checker", daemon=True).start()
         if self.full:
             log.error("%s: its disk is full, so the server gives what it holds, and saves nothing yet", path)
-            self._sweeper.submit(self._await_room, retention_s)
+            self._sweeper.submit(watched(self._loop, partial(self._await_room, retention_s)))
         else:
             self._room.set()
 
@@ -127,7 +128,8 @@ class DataFolder:
 
     def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
         if not self._closing.is_set():
-            self._sweeper.submit(self._sweep, {each: each.look() for each in self._queues.values()}, older_than_s, done)
+            tidy = {each: each.look() for each in self._queues.values()}
+            self._sweeper.submit(watched(self._loop, partial(self._sweep, tidy, older_than_s, done)))
 
     def close(self) -> None:
         """Finish the queued writes if the disk allows. No more callbacks are made."""

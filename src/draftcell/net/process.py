@@ -5,6 +5,7 @@ import logging
 import os
 import resource
 import signal
+import threading
 import traceback
 from typing import Any, NoReturn
 
@@ -45,6 +46,13 @@ def crash(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         log.debug("%s", context["message"])
         return
     stop_at_once("stopping after an internal error", error)
+
+
+def exit_within(seconds: float) -> None:
+    """Python waits for its pools' threads as it exits, and one that is syncing a stalled disk never ends."""
+    timer = threading.Timer(seconds, os._exit, [0])
+    timer.daemon = True
+    timer.start()
 
 
 def stop_at_once(why: str, error: Exception | None = None) -> NoReturn:

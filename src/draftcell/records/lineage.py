@@ -9,7 +9,6 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.disk.files import write_durably
-from draftcell.errors import UserError
 
 log = logging.getLogger(__name__)
 
@@ -69,15 +68,15 @@ def decoded(value: bytes | None, kind: type[T]) -> T | None:
 
 
 def read_stamp(folder: Path) -> Stamp | None:
-    """None if it is missing or damaged."""
+    """None if it is missing, damaged or unreadable."""
     try:
         sealed = decoded((folder / FILE_NAME).read_bytes(), _Sealed)
     except (FileNotFoundError, NotADirectoryError):
         return None
-    except OSError as error:
-        raise UserError(f"{folder}: cannot use the data folder: {error.strerror}") from None
+    except OSError:
+        sealed = None
     if sealed is None or sealed.crc != _crc(sealed):
-        log.warning("%s is damaged, and will be written again", folder / FILE_NAME)
+        log.warning("%s is damaged or unreadable, and will be written again", folder / FILE_NAME)
         return None
     return Stamp(sealed.lineage, sealed.place)
 
