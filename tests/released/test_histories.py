@@ -24,9 +24,10 @@ from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.protocol.phone import Request, session_id
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 
-UNEVEN = [f"{commit}/uneven" for commit in ("7c6e92c", "b130ed3", "6b1ba53")]
+UNEVEN = [f"{commit}/uneven" for commit in ("7c6e92c", "b130ed3", "6b1ba53", "8abbf692")]
 FORKS = ["b130ed3/blanked", "6b1ba53/forked", "6b1ba53/erased-on-a-fork"]
-PLAIN = [f"{commit}/{end}" for commit in ("860d88a", "7c6e92c", "b130ed3", "6b1ba53") for end in ("killed", "stopped")]
+COMMITS = "860d88a", "7c6e92c", "b130ed3", "6b1ba53", "8abbf692"
+PLAIN = [f"{commit}/{end}" for commit in COMMITS for end in ("killed", "stopped")]
 CHANGES = {"mkdir", "write", "pwrite", "ftruncate", "fsync", "fdatasync", "rename", "replace", "unlink", "rmdir"}
 KILLED = 9
 
@@ -128,6 +129,7 @@ def test_a_server_that_was_dead_in_the_upgrade_brings_back_no_erased_text_and_ta
     for name in "ab":
         fleet.start(name)
     assert fleet.run("upgrade", "--without", "c", "--timeout-s", 60).returncode == 0
+    assert fleet.run("recover", "--without", "c").returncode == 0
 
     async def ask():
         async with fleet.client("gone1") as client:

@@ -5,7 +5,6 @@ import json
 import shutil
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -16,7 +15,7 @@ from real_fleet import RealFleet, contents, first_tokens, resumed, until
 from draftcell import __version__
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.etcd import LocalEtcd
-from draftcell.lab.cluster.processes import Children, Ports
+from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports
 from draftcell.protocol.phone import Request
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 
@@ -89,10 +88,13 @@ def test_old_phones_ride_through_an_upgrade_without_a_dead_server_which_then_ret
     until(lambda: fleet.cell("a")["phones"] >= 8)
     fleet.kill("c")
     until(lambda: fleet.cell("a")["standbys"] == ["b"] and fleet.log("phones"))
-    with ThreadPoolExecutor() as pool:
-        upgrading = pool.submit(fleet.run, "upgrade", "--without", "c", "--timeout-s", 60)
-        fleet.upgrade("ab")
-    assert upgrading.result().returncode == 0, upgrading.result()
+    upgrading = fleet.children.start(
+        "upgrade", *DRAFTCELL, "upgrade", "--without", "c", "--timeout-s", 60, "--fleet", fleet.file
+    )
+    until(lambda: "to restart on" in fleet.log("upgrade"))
+    fleet.upgrade("ab")
+    assert upgrading.process.wait() == 0, fleet.log("upgrade")
+    assert not any(fleet.cell(name)["missing"] for name in "ab")
 
     before = contents(fleet.folder / "c")
     assert ADVICE in fleet.old_refusal("c")

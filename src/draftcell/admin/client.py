@@ -50,6 +50,11 @@ def answering(answers: Mapping[str, ServerStatus | AdminError]) -> dict[str, Ser
     return {name: answer for name, answer in answers.items() if isinstance(answer, ServerStatus)}
 
 
+def alive(answers: Mapping[str, ServerStatus | AdminError]) -> list[str]:
+    """A server that refuses the caller is running too."""
+    return [name for name, answer in answers.items() if not isinstance(answer, AbsentError)]
+
+
 class AdminClient:
     """Use as `async with AdminClient(fleet) as admin`.
 

@@ -2,9 +2,9 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from draftcell.admin.overview import Overview
+from draftcell.admin.overview import CellView, Overview
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import Fleet
+from draftcell.settings import CellSettings, Fleet
 
 Up = Mapping[str, ServerStatus]
 
@@ -44,23 +44,33 @@ def unready(fleet: Fleet, up: Up, seen: Overview, cells: Collection[int]) -> Ite
     for view in (view for view in seen.cells if view.cell in cells):
         willing = [name for name in fleet.candidates(settings[view.cell]) if name in up and not up[name].draining]
         roles = {name: cell.role for name in willing for cell in up[name].cells if cell.cell == view.cell}
-        site = [name for name in settings[view.cell].site if name in willing]
-        disks = len([name for name in site if name != view.home])
-        in_step = view.primary, *view.standbys
         if not view.serving or view.primary is None:
             yield f"cell {view.cell} is not served: {view.note}"
-        elif len(view.standbys) < min(fleet.standbys, len(willing) - disks - 1) + disks:
-            yield f"cell {view.cell} lacks a standby"
+        elif lack := lacks_copy(fleet, settings[view.cell], view, willing):
+            yield lack
         else:
             yield from (f"{name} is catching up" for name in willing if roles.get(name) == "catching up")
-            yield from (f"{name} does not hold cell {view.cell}" for name in site if name not in in_step)
             blocked = (each for each in up[view.primary].concerns if each.cause == "records")
             yield from (f"on {view.primary}: {each.text}" for each in blocked if each.cell in (None, view.cell))
 
 
+def lacks_copy(fleet: Fleet, cell: CellSettings, view: CellView, willing: Collection[str]) -> str:
+    """How a cell has fewer copies in step than those servers could give it, if it has."""
+    able = [name for name in fleet.candidates(cell) if name in willing]
+    site = [name for name in cell.site if name in able]
+    disks = len([name for name in site if name != view.home])
+    if len(view.standbys) < min(fleet.standbys, len(able) - disks - 1) + disks:
+        return f"cell {cell.id} lacks a standby"
+    behind = (name for name in site if name not in (view.primary, *view.standbys))
+    return next((f"{name} does not hold cell {cell.id}" for name in behind), "")
+
+
 def needed(fleet: Fleet, up: Up) -> dict[str, str]:
     """The servers that a cell could not do without, and why. It would call back one that was said to be safe."""
-    willing, found = {name for name, status in up.items() if not status.draining}, {}
+    stalled = {
+        name for name, status in up.items() if any(each.cause in ("disk", "verifier") for each in status.concerns)
+    }
+    willing, found = {name for name, status in up.items() if not status.draining} - stalled, {}
     for cell in fleet.cells:
         for name in (candidates := fleet.candidates(cell)):
             if len(others := willing.intersection(candidates) - {name}) < 2:

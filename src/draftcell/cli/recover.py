@@ -5,7 +5,7 @@ import sys
 import time
 from collections.abc import Iterable
 
-from draftcell.admin.client import AdminClient, answering
+from draftcell.admin.client import AdminClient, alive, answering
 from draftcell.admin.overview import overview
 from draftcell.cli.options import (
     LOCAL_FLEET,
@@ -87,7 +87,7 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
 
 async def _give_up(admin: AdminClient, fleet: Fleet, cells: list[CellSettings], gone: list[str]) -> None:
     """Make sure that those servers do not answer, and say what going on without them costs."""
-    if up := list(answering(await admin.statuses(server for server in fleet.servers if server.name in gone))):
+    if up := alive(await admin.statuses(server for server in fleet.servers if server.name in gone)):
         raise UserError(f"--without: {up[0]} is running, so it is not gone")
     if gone:
         print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")

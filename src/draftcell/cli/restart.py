@@ -11,7 +11,7 @@ from draftcell.admin.causes import some
 from draftcell.admin.client import AbsentError, AdminClient, AdminError, answering
 from draftcell.admin.groups import cells_of, groups, needed, unready
 from draftcell.admin.overview import overview
-from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds, Several, named_server
+from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
@@ -35,6 +35,7 @@ class Progress(msgspec.Struct):
     starts: dict[str, int] = {}
     going: dict[str, int] = {}  # the group that may be on its way
     run: int = 0  # rises with each command, so that the one before finds its next swap refused
+    of_all: bool = False  # no servers were named, so a later run with none may go on with it
 
 
 class StoppedError(Exception):
@@ -52,6 +53,7 @@ def restart(
 
     Servers that are dead or drained are passed over. It exits with 1 as soon as a group is not whole again in time.
     Run it again, from any machine, and it goes on with the servers that are left.
+    It exits with 3 if it passed over a server that gave no answer in time, since that one may still be running.
 
     Examples: `draftcell restart --fleet fleet.toml`, `draftcell restart north south --fleet fleet.toml`
 
@@ -81,8 +83,7 @@ async def roll(
     """With none chosen, every server. Returns the exit code."""
     async with opened(fleet.records) as store, AdminClient(fleet) as admin:
         try:
-            await Roll(fleet, store, admin, without, timeout_s).run(chosen, afresh)
-            return 0
+            return await Roll(fleet, store, admin, without, timeout_s).run(chosen, afresh)
         except StoreError as error:
             why = f"the record store does not answer: {error}"
         except (StoppedError, AdminError) as error:
@@ -102,7 +103,7 @@ class Roll:
         self._began = time.monotonic()
         self._back: dict[str, int] = {}  # the starts that this run has seen to be whole
 
-    async def run(self, chosen: Collection[str], afresh: bool) -> None:
+    async def run(self, chosen: Collection[str], afresh: bool) -> int:
         self._saved = await self._store.read(RESTART)
         await self._look()
         progress = self._progress = self._resume(decoded(self._saved, Progress) or Progress(), chosen, afresh)
@@ -129,6 +130,10 @@ class Roll:
         self._progress = Progress(run=progress.run)
         await self._save()
         self._say(f"{len(self._back)} restarted" + f"; passed over {some(passed)}" * bool(passed))
+        errors = (self._answers[name] for name in passed if name not in self._without)
+        if silent := [str(e) for e in errors if isinstance(e, AdminError) and isinstance(e.__cause__, TimeoutError)]:
+            self._say(f"these may only be paused or cut off, so restart them when they return: {some(silent)}")
+        return ONLY_ABSENT if silent else 0
 
     def _resume(self, last: Progress, chosen: Collection[str], afresh: bool) -> Progress:
         """Whatever is new, the last run's group must be whole before another goes."""
@@ -138,10 +143,10 @@ class Roll:
         going = {name: start for name, start in last.going.items() if name in self._cells and name not in self._without}
         starts = {name: status.start for name, status in self._up.items() if name in (chosen or self._up)}
         starts = going | starts  # their orders may yet arrive, whoever is chosen now
-        if afresh or chosen or not last.starts or last.edition != self._fleet.edition:
-            return Progress(by_whom(), self._fleet.edition, starts, going, last.run + 1)
+        if afresh or chosen or not last.of_all or last.edition != self._fleet.edition:
+            return Progress(by_whom(), self._fleet.edition, starts, going, last.run + 1, not chosen)
         self._say(f"going on with the restart that was begun {last.begun}")
-        return Progress(last.begun, last.edition, last.starts, going, last.run + 1)
+        return Progress(last.begun, last.edition, starts | last.starts, going, last.run + 1, of_all=True)
 
     def _left(self) -> list[str]:
         return [name for name in self._unchanged() if name not in self._needed]

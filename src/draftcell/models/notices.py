@@ -54,7 +54,9 @@ def checked(body: bytes) -> str:
     try:
         posting = msgspec.json.decode(body.decode("utf-8-sig"), type=Posting)
         tools = msgspec.convert([tool.get("function", tool) for tool in posting.tools], list[_Function])
-        saved = msgspec.json.encode(Notice("", posting.text.strip().replace("\r\n", "\n"), tuple(tools)))
+        saved = msgspec.json.encode(
+            Notice("", posting.text.removeprefix("\ufeff").strip().replace("\r\n", "\n"), tuple(tools))
+        )
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise UserError(f'a notice must be JSON like {{"text": "...", "tools": [...]}}: {error}') from None
     if (size := len(posting.text.strip().encode()) + len(msgspec.json.encode(tools)) * bool(tools)) > MAX_NOTICE_BYTES:

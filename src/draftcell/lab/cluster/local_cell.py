@@ -94,7 +94,8 @@ def _crowd(data: Path, fleet: Fleet, phones: int) -> Path:
     scenario = load_scenario(CROWD, fleet.model.seed)
     counts = {cell.id: len(range(place, phones, len(fleet.cells))) for place, cell in enumerate(fleet.cells)}
     groups = tuple(replace(scenario.phones[0], cell=cell, count=count) for cell, count in counts.items() if count)
-    write_toml(data / "crowd.toml", replace(scenario, duration_s=LONGEST_S, phones=groups, faults=()))
+    hub = StationSpec(server=0, cells=tuple(counts))
+    write_toml(data / "crowd.toml", replace(scenario, duration_s=LONGEST_S, stations=(hub,), phones=groups, faults=()))
     return data / "crowd.toml"
 
 

@@ -1,0 +1,102 @@
+"""A command's words and exit code hold with a server that is dead, paused, stalled or refusing its token."""
+
+import json
+import signal
+from contextlib import AbstractAsyncContextManager
+
+import pytest
+from ops.test_restart import ring
+from real_fleet import real_fleet
+
+from draftcell import __version__
+from draftcell.admin.client import AbsentError, AdminError
+from draftcell.admin.groups import needed
+from draftcell.cli import recover, upgrade
+from draftcell.errors import UserError
+from draftcell.lab.cluster import local_cell
+from draftcell.lab.scenario.spec import load_scenario
+from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
+from draftcell.settings import Fleet
+
+FLEET, DEAD = Fleet(servers=ring(3).servers, cells=ring(3).cells[:1]), AbsentError("down")
+
+
+def says(name, role, standbys=(), release=__version__, start=1, concerns=(), **fields):
+    cell = CellStatus(0, role, 1, role == "primary", "s0", list(standbys), "", 0, 0, 0.0, **fields)
+    return {name: ServerStatus(name, start, False, "", [cell], list(concerns), release=release)}
+
+
+class Scripted(AbstractAsyncContextManager):
+    """Admin ports that give these answers in turn, and then the last for good."""
+
+    def __init__(self, monkeypatch, command, *looks):
+        self.looks, self.given_up = list(looks), set()
+        monkeypatch.setattr(command, "AdminClient", lambda fleet: self)
+        monkeypatch.setattr(command, "current_fleet", lambda *path, **how: FLEET)
+
+    async def __aexit__(self, *error):
+        pass
+
+    async def statuses(self, servers, within_s=0):
+        answers = self.looks.pop(0) if self.looks[1:] else self.looks[0]
+        return {server.name: answers.get(server.name, DEAD) for server in servers}
+
+    async def recover(self, server, cell, without):
+        self.given_up.update(without)
+
+
+@pytest.mark.parametrize(("module", "command"), [(recover, recover.recover), (upgrade, upgrade.upgrade)])
+def test_a_server_that_refuses_the_token_is_not_given_up(monkeypatch, module, command):
+    admin = Scripted(monkeypatch, module, says("s0", "primary", ["s1"]) | {"s2": AdminError("s2: not signed")})
+    with pytest.raises(UserError, match="s2 is running"):
+        command(without=["s2"], timeout_s=0.1)
+    assert not admin.given_up
+
+
+SERVED = says("s0", "primary", ["s1"], "0.5.0") | says("s1", "standby", release="0.5.0")
+STOPPED = says("s0", "catching up", release="0.5.0", start=2) | says("s1", "catching up", release="0.5.0", start=2)
+DOUBTED = SERVED | says("s0", "primary", ["s1"], "0.5.0", missing=["s2"])
+
+
+@pytest.mark.parametrize(
+    ("before", "safe"),
+    [([SERVED], True), ([STOPPED], False), ([DOUBTED], False), ([SERVED, STOPPED], False), ([], False)],
+)
+def test_an_upgrade_gives_up_a_disk_only_for_a_cell_that_it_saw_served(monkeypatch, capsys, before, safe):
+    after = says("s0", "primary", ["s1"], missing=["s2"], awaited=["s2"]) | says("s1", "standby")
+    admin = Scripted(monkeypatch, upgrade, *before, after, after | says("s0", "primary", ["s1"]))
+    upgrade.upgrade(without=["s2"])
+    assert (bool(admin.given_up), "recover --without s2" not in capsys.readouterr().out) == (safe, safe)
+
+
+def test_a_stalled_server_does_not_make_another_safe_to_stop():
+    up = says("s0", "primary") | says("s1", "standby")
+    assert "s0" not in needed(FLEET, up | says("s2", "standby"))
+    assert "s0" in needed(FLEET, up | says("s2", "spare", concerns=[Concern("disk", "the disk has stalled")]))
+
+
+def test_up_has_a_crowd_for_more_cells_than_servers(tmp_path):
+    fleet = local_cell.prepare_fleet(tmp_path, None, None, None, cells=4)
+    assert list(load_scenario(local_cell._crowd(tmp_path, fleet, 40)).cells) == [0, 1, 2, 3]
+
+
+def starts(fleet):
+    return [json.loads(fleet.http(name, "/status")[1])["start"] for name in "abc"]
+
+
+@pytest.mark.cluster
+def test_a_restart_of_all_does_not_go_on_with_a_refused_restart_of_one(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        before = starts(fleet)
+        commands = ("drain", "c"), ("restart", "a"), ("drain", "c", "--undo"), ("restart",)
+        assert [fleet.run(*words, within_s=300).returncode for words in commands] == [0, 1, 0, 0]
+        assert set(before).isdisjoint(starts(fleet))
+
+
+@pytest.mark.cluster
+def test_a_restart_that_passes_over_a_paused_server_is_not_done(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        fleet.servers["c"].process.send_signal(signal.SIGSTOP)
+        assert fleet.run("restart", "c").returncode == 3
+        fleet.kill("c")
+        assert fleet.run("restart", "c").returncode == 0
