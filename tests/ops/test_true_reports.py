@@ -11,7 +11,7 @@ from real_fleet import real_fleet
 from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminError
 from draftcell.admin.groups import needed
-from draftcell.cli import recover, upgrade
+from draftcell.cli import recover, status, upgrade
 from draftcell.errors import UserError
 from draftcell.lab.cluster import local_cell
 from draftcell.lab.scenario.spec import load_scenario
@@ -100,3 +100,11 @@ def test_a_restart_that_passes_over_a_paused_server_is_not_done(tmp_path):
         assert fleet.run("restart", "c").returncode == 3
         fleet.kill("c")
         assert fleet.run("restart", "c").returncode == 0
+
+
+@pytest.mark.parametrize(("standbys", "without", "code"), [(["s1", "s2"], [], 0), (["s1"], [], 3), (["s1"], ["s2"], 0)])
+def test_status_is_not_clean_while_a_server_that_answers_lacks_its_copy(monkeypatch, standbys, without, code):
+    Scripted(monkeypatch, status, says("s0", "primary", standbys) | says("s1", "standby") | says("s2", "spare"))
+    with pytest.raises(SystemExit) as exited:
+        status.status(without=without)
+    assert exited.value.code == code

@@ -8,6 +8,7 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from draftcell.admin.client import AT_ONCE, STATUS_WITHIN_S, AdminClient
+from draftcell.admin.groups import lacks_copy
 from draftcell.admin.overview import Overview, overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
@@ -43,7 +44,7 @@ def status(
     excused = {named_server(settings, name).name for name in without or []}
     seen = asyncio.run(_look(settings, timeout_s))
     if not settings.edition and any(server.edition for server in seen.servers):
-        seen = asyncio.run(_look(current_fleet(fleet), timeout_s))
+        seen = asyncio.run(_look(settings := current_fleet(fleet), timeout_s))
     if json:
         print(msgspec.json.format(msgspec.json.encode(seen)).decode())
     else:
@@ -51,7 +52,11 @@ def status(
     awaited = {each.name for each in seen.servers if not each.up or (each.catching_up and not each.draining)}
     latest = max(map(edition_number, [settings.edition, *(each.edition for each in seen.servers)]))
     awaited = (awaited | {each.name for each in seen.servers if edition_number(each.edition) < latest}) - excused
-    sys.exit(1 if not all(cell.serving for cell in seen.cells) else ONLY_ABSENT if awaited else 0)
+    willing = {each.name for each in seen.servers if each.up and not each.draining} - excused
+    short = any(
+        lacks_copy(settings, cell, view, willing) for cell, view in zip(settings.cells, seen.cells, strict=True)
+    )
+    sys.exit(1 if not all(cell.serving for cell in seen.cells) else ONLY_ABSENT if awaited or short else 0)
 
 
 async def _look(fleet: Fleet, timeout_s: float | None) -> Overview:
