@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
+from draftcell.errors import BrokenPromiseError
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece, Rank
@@ -192,6 +193,8 @@ class Primary:
         barred = self._to_bar()
         self._streams.write(pieces, record, self._deaf(now), barred, now)
         written = self._copy.save(pieces)
+        if release is not None and (piece := self._copy.unsaved(pieces)):
+            raise BrokenPromiseError(f"session {piece.session.hex()} has left the table, so its tokens were not saved")
         if release is not None or len(self._held) < MOST_HELD_HEARTBEATS:
             self._held.append(Held(self._streams.seq, now, written, release, pieces, barred))
 

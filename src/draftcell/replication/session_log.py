@@ -101,6 +101,16 @@ class SessionLog:
             self._disk.append(self._cell, written, self._finish_write)
         return self.written
 
+    def unsaved(self, pieces: list[Piece]) -> Piece | None:
+        """Of those that were just given to `save`, one whose tokens it left out, since the table lacks its session."""
+        logged, table = self._logged, self.table
+        for piece in pieces:
+            if piece.tokens and not (piece.session in logged and piece.session in table.sessions):
+                session = table.get(piece.session)
+                if session is None or session.archived != session.version:
+                    return piece
+        return None
+
     def meet(self, theirs: Lines, their_waits: Waits) -> None:
         """Take another copy's clocks and marks. A log's marks apply before its pieces, so what they spare is first."""
         self.table.meet_waits(their_waits)

@@ -1,0 +1,106 @@
+"""Restores that leave two servers, or two texts, with an equal claim."""
+
+import pytest
+from planted import BUGS, planted
+from sim.test_forgotten_epoch import set_dates
+from sim.test_scripted_histories import History
+from sim.test_site_disk import SITE, cut, leaders, sited
+from simulated import flowing, running
+
+from draftcell.lab.sim.world import ViolationError
+from draftcell.replication import claims
+from draftcell.replication.primary import Primary
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=(AssertionError, ViolationError), reason="two-primaries-unseen.md")
+
+
+@pytest.mark.parametrize("reserve_hears", ["s1", "s2"])
+def test_two_servers_that_are_dealt_one_epoch_do_not_both_serve(reserve_hears, monkeypatch):
+    """They are if their fleet files differ so that each has the same place among the candidates."""
+    sim = running(2, servers=4)
+    snapshot, other = dict(sim.store.values), "s2" if reserve_hears == "s1" else "s1"
+    monkeypatch.setitem(BUGS, "one place", [(claims._claim, "names.index(poll.me.name)", "1")])
+    with planted("one place"):
+        sim.faults.inject("kill", sim.machines["s0"])
+        sim.run_until(lambda: isinstance(role(sim, "s1"), Primary), 3, "the first claim", step_s=0.0001)
+        heal = sim.faults.cut([("s1", "s2"), ("s2", "s1"), (other, "s3"), ("s3", other)])
+        sim.store.restore(snapshot)
+        for _ in range(80):
+            sim.run_for(0.1)
+            assert len(leaders(sim)) < 2
+        heal()
+        sim.run_for(5)
+    assert len(flowing(sim)) == 2
+
+
+def role(sim, name):
+    return sim.machines[name].node.cells[0].replica.role
+
+
+@UNSEEN
+def test_a_site_that_was_given_up_does_not_serve_from_its_folders():
+    sim = sited()
+    cut(sim)
+    starts = [sim.faults.inject("kill", sim.machines[name]) for name in SITE]
+    sim.run_for(3)
+    sim.watch.give_up()
+    sim.faults.go_on_without(*SITE)
+    sim.run_until(sim.serving, 5, "the others to serve")
+    for start in starts:
+        start()
+    sim.run_for(5)
+    assert len(leaders(sim)) == 1
+
+
+@pytest.mark.parametrize("breaks", [True, pytest.param(False, marks=UNSEEN)])
+def test_a_side_that_slept_through_a_takeover_and_a_restore_does_not_serve(breaks):
+    sim = running(2, servers=5)
+    snapshot, era, old = dict(sim.store.values), sim.store.era, ("s0", "s1")
+    sim.faults.cut([path for a in old for b in ("s2", "s3", "s4") for path in ((a, b), (b, a))])
+    wakes = [sim.faults.inject("pause", sim.machines[name]) for name in old]
+    sim.run_for(6)
+    sim.faults.cut_from_records(sim.machines["s2"])
+    sim.store.restore(snapshot)
+    if not breaks:  # a proxy keeps every connection open
+        sim.store.era = sim.store.restored_in = era
+    for wake in wakes:
+        wake()
+    sim.run_for(6)
+    assert leaders(sim) == ["s2"]
+
+
+@pytest.mark.parametrize(
+    "wrong_dates",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="wavering-engine-under-wrong-dates.md"))],
+)
+def test_a_forgotten_copy_of_another_text_does_not_replace_the_one_that_was_shown_last(wrong_dates):
+    history = History(servers=3)
+    sim, records = history.sim, dict(history.sim.store.values)
+    set_dates(sim, wrong_dates)
+    history.recover()
+    history.ask(2)
+    first = history.text
+    history.stop(*sim.machines)
+    sim.store.restore(records)
+    set_dates(sim, False)
+    history.recover(without="s2", folders={"s0": {}, "s1": {}})
+    history.ask_again(2)
+    assert first[: len(history.text)] != history.text[: len(first)]
+    history.recover()
+    history.assert_kept()
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.004, 0.008, 0.015, 0.03, 0.06])
+def test_a_stale_tail_gains_nothing_from_a_recovery_that_a_second_power_cut_ends(after_s):
+    history = History(servers=3)
+    sim = history.sim
+    history.ask(0.5)
+    history.die_with_a_tail()
+    history.ask(1)
+    epoch = sim.record(0).epoch
+    history.stop(*sim.machines)
+    history.start(*sim.machines)
+    sim.run_until(lambda: sim.record(0).epoch > epoch, 10, "a claim", step_s=0.001)
+    sim.run_for(after_s)
+    history.recover("s0")
+    history.assert_kept()
