@@ -11,7 +11,7 @@ STEPS = 70
 def history(seed):
     """Each has its own mix of steps, and a server that is most often left out.
 
-    A quarter are woven into a script, and a quarter begin with an older release.
+    A quarter are woven into a script, and a quarter begin with an older release. A few lengthen their retention.
     """
     rng = random.Random(seed)
     pick, odds = rng.choice, lambda chance: rng.random() < chance
@@ -70,6 +70,8 @@ def history(seed):
         rider, cell, at, old = pick(range(riders)), int(odds(away)), pick([usual, anyone()]), pick([0, -1, -1, -2])
         others = ALL & ~(1 << at)
         steps += [opening.pop(0)] if opening and odds(0.7) else rng.choices(kinds, weights)[0][1]()
+    if seed % 16 == 1:
+        steps.insert(rng.randrange(STEPS // 2), ("lengthen",)), steps.insert(0, ("begin_short",))
     return setup, [*upgrade, *steps, ("calm", pick([None, usual, anyone()])), ("calm",)]
 
 

@@ -108,7 +108,12 @@ class Judge:
             self.fail("changed", key)
         if text and joins and all(debt.write <= ack.row.write for debt in owed):
             debt = Thing(
-                key=key, cell=ack.cell, text=text, born=ack.row.born, write=ack.row.write, until=ack.served + R
+                key=key,
+                cell=ack.cell,
+                text=text,
+                born=ack.row.born,
+                write=ack.row.write,
+                until=ack.served + ack.retention,
             )
             debt.holders, debt.savers = set(), None
             self.debts = [each for each in self.debts if each.key != key] + [debt]

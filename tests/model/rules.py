@@ -3,7 +3,7 @@
 from itertools import count
 
 from .judge import Judge
-from .state import ALL, CLOSED, ERROR, WAIT, R, Row, Thing, begins, blank, larger, put
+from .state import ALL, CLOSED, ERROR, SHORT_R, WAIT, R, Row, Thing, begins, blank, larger, put
 
 CONVERTED = (0, 0)  # the rank of a session that nobody has asked for since the upgrade
 
@@ -27,7 +27,7 @@ class Fleet:
         self.store = Thing(
             records={0: (0, ()), 1: (0, ())}, erasures=frozenset(), unfinished={}, filters={}, told=frozenset()
         )
-        self.store.lines = {}
+        self.store.lines, self.began_short = {}, False
         self.judge = Judge(self.servers)
         self.see, self.site, self.dates = self.judge.seen.add, site, dates
 
@@ -58,8 +58,26 @@ class Fleet:
     def now(self, term):
         return term.line, term.folder.clocks.get(term.line, 0)
 
+    def retention(self, folder):
+        return SHORT_R if self.began_short and not folder.longer else R
+
     def aged(self, term):
-        return self.now(term)[1] > R
+        return self.now(term)[1] > self.retention(term.folder)
+
+    def mark(self, folder, marks, hasty=None):
+        """Each mark says whether it was made under the shorter retention."""
+        risen = {line for line, mark in marks.items() if mark > folder.marks.get(line, 0)}
+        hasty = (risen if self.retention(folder) < R else set()) if hasty is None else hasty & risen
+        folder.marks, folder.hasty = larger(folder.marks, marks), folder.hasty - risen | hasty
+
+    def rescue(self, folder, other):
+        """A copy that was served under the longer retention moves what a hasty mark would take to a twin line."""
+        for line in other.hasty if folder.longer and not self.broken("hasty-binds") else ():
+            twin, clock = (line, folder.marks.get(line, 0)), max(each.clocks.get(line, 0) for each in (folder, other))
+            for key, row in folder.rows.items():
+                if row.stamp[0] == line and clock - R - 1 <= row.stamp[1] < other.marks.get(line, 0):
+                    folder.clocks = larger(folder.clocks, {twin: clock})
+                    put(folder, key, row._replace(stamp=(twin, row.stamp[1]))), self.see("a hasty mark was overruled")
 
     def erased(self, server, key, row):
         return any(each[0] == key[0] and each not in row.names for each in server.erasures)
@@ -157,13 +175,14 @@ class Fleet:
         if due and (
             lines := [line for line in folder.clocks if line != term.line and folder.marks.get(line) != CLOSED]
         ):
-            folder.marks = folder.marks | dict.fromkeys(lines, CLOSED)
+            self.mark(folder, dict.fromkeys(lines, CLOSED))
             self.sweep(term.server, term.cell), self.see("a line closed")
 
     def meet(self, term, server):
         """The first part of a merge: erasures, clocks, marks and saved requests."""
         ours, theirs = term.folder, server.folders[term.cell]
         term.heard |= server.erasures
+        self.rescue(ours, theirs), self.rescue(theirs, ours)
         ours.filters, ours.told = larger(ours.filters, theirs.filters), ours.told | theirs.told
         ours.void |= theirs.void
         if not self.broken("sets-uncompared"):
@@ -179,7 +198,9 @@ class Fleet:
             for key, row in ours.rows.items():
                 put(ours, key, row._replace(stamp=self.now(term)))
         if not self.broken("clocks-unmerged"):
-            ours.clocks, ours.marks = larger(ours.clocks, theirs.clocks), larger(ours.marks, theirs.marks)
+            ours.clocks = larger(ours.clocks, theirs.clocks)
+            self.mark(ours, theirs.marks, theirs.hasty)
+        ours.longer |= theirs.longer
         for wait, stamp in theirs.waits.items():
             if self.fresh(ours, stamp) and not self.broken("wait-unmerged"):
                 self.wait_from(ours, wait[0], theirs.gone.get(wait[0], {}))
@@ -217,6 +238,7 @@ class Fleet:
         if theirs.clocks != ours.clocks:
             theirs.earlier = theirs.clocks, theirs.marks, theirs.waits
         theirs.clocks, theirs.marks, theirs.waits = ours.clocks, ours.marks, ours.waits
+        theirs.longer, theirs.hasty = ours.longer, ours.hasty
         theirs.filters, theirs.told, theirs.void, theirs.gone = ours.filters, ours.told, ours.void, ours.gone
         for key, row in ours.rows.items():
             if seat.whole or key in keys:
@@ -297,6 +319,7 @@ class Fleet:
             self.sweep(term.server, cell)
         for server in servers[1:]:
             self.merge(term, server)
+        term.folder.longer |= store and "longer" in vars(self.store)
         if not old:
             lead.doubt = len(servers) < len(self.servers) and not (
                 self.broken("no-doubt") if store else self.broken("site-sure")
@@ -353,7 +376,8 @@ class Fleet:
         if row and self.broken("wait-takes-epoch"):
             put(folder, key, row._replace(rank=(term.epoch, 0)))
         if savers := self.write(term, reach):
-            self.judge.waited(term.cell, key, ask.text, savers)
+            if self.retention(term.folder) == R:
+                self.judge.waited(term.cell, key, ask.text, savers)
             return WAIT
         return None
 
@@ -402,8 +426,11 @@ class Fleet:
         self.judge.asked[key, source.cell] = self.judge.served[source.cell]
         self.hear(term.server, source.server.erasures)
         ours, theirs = term.folder.rows.get(key), source.folder.rows.get(key)
-        latest = ours and (not theirs or ours.moves >= theirs.moves)
-        if latest and ours.left and (ask.origin != source.cell or (theirs and theirs.left)):
+        if ask.origin == source.cell:
+            follows = ours and theirs and theirs.left and ours.moves > theirs.moves
+        else:
+            follows = ours and (not theirs or ours.moves >= theirs.moves)
+        if follows and ours.left:
             if (untaken := self.untaken(source, key, ask, ours)) is not False:
                 return ours if untaken is True else untaken
             if not theirs or theirs.left:
@@ -428,6 +455,8 @@ class Fleet:
         if row and row.text and now - judge.asked[key, term.cell] > R + 2 and now - term.since > 2 * R + 4:
             judge.fail("overdue")
         judge.asked[key, term.cell] = now
+        if any(self.retention(each.folder) < R and each.lead.doubt for each in self.terms):
+            judge.release("excused: asked for in a doubt that knows no longer retention", lambda debt: debt.key == key)
         if ask.origin not in (None, term.cell) or (row and row.left and not self.broken("left-is-whole")):  # a move
             if not (source := next(filter(self.commits, self.leaders(1 - term.cell)), None)):
                 return None
@@ -454,7 +483,7 @@ class Fleet:
                     row = carried
                 replaced, moves = row is carried, max(carried.moves, ours.moves if ours else 0) + 1
                 row = row._replace(moves=moves, left=None)
-                judge.taken[row.born] = term.cell, now + R
+                judge.taken[row.born] = term.cell, now + self.retention(term.folder)
         if not (why := self.clear(term, key, ask, row)):
             return self.wait(term, key, ask, second)
         if not row and why == "the line's age" and key in term.inherited and self.write(term):

@@ -3,6 +3,7 @@
 from collections import namedtuple
 
 R = 3  # seconds of retention
+SHORT_R = 1  # in a history that begins with less, until an edit
 CLOSED = 10**9  # the mark of a closed line
 ALL = 31  # every server, as a set of bits
 WAIT, ERROR = "wait", "error"
@@ -23,6 +24,7 @@ def blank():
     """One cell's folder. Its fields are replaced and never changed in place, so a shallow copy is a backup."""
     folder = Thing(promised=0, clocks={}, marks={}, waits={}, earlier=({},) * 3, rows={}, frames={}, filters={})
     folder.sited = False  # the last record that it was shown names the site
+    folder.longer, folder.hasty = False, frozenset()  # it was served after that edit; the lines marked without it
     folder.gone = {}  # by session that has a saved request: the marks when its rider began to wait
     folder.void = frozenset()  # saved requests, with their stamps, that a cell with no doubt had no copy for
     folder.cleared = folder.told = frozenset()  # only the judge reads `told`: the old erasures that have reached it

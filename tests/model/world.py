@@ -38,7 +38,7 @@ class World(Fleet):
 
     def acked(self, term, key, row, late):
         ack = Thing(key=key, row=row, cell=term.cell, ticket=term.seated[key], served=self.judge.served[term.cell])
-        ack.at = self.real_s
+        ack.at, ack.retention = self.real_s, self.retention(term.folder)
         self.flying.append(ack) if late else self.show(ack)
 
     def show(self, ack):
@@ -131,12 +131,20 @@ class World(Fleet):
                     folder, term.confirmed = term.folder, False
                     folder.earlier = folder.clocks, folder.marks, folder.waits
                     folder.clocks = {line: clock + 1 for line, clock in folder.clocks.items()}
-                    marks = {line: clock - R - (not self.broken("no-margin")) for line, clock in folder.clocks.items()}
-                    folder.marks = larger(folder.marks, marks)
+                    kept = self.retention(folder) + (not self.broken("no-margin"))
+                    self.mark(folder, {line: clock - kept for line, clock in folder.clocks.items()})
                     self.sweep(term.server, term.cell)
             self.judge.served = [served + (cell in self.judge.busy) for cell, served in enumerate(self.judge.served)]
             self.judge.busy, self.real_s = set(), self.real_s + 1
             self.settle()
+
+    def begin_short(self):
+        self.began_short = True
+
+    def lengthen(self):
+        self.store.longer = True
+        for term in filter(self.commits, self.leaders(0) + self.leaders(1)):
+            term.folder.longer = True
 
     def recover(self, cell, first, silent=None, listed=2, filled=True):
         servers = self.ring(cell, first, silent)
