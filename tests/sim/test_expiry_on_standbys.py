@@ -16,7 +16,7 @@ def test_a_standby_with_a_later_mark_does_not_keep_what_an_older_primary_fills_i
     sim.run_for(18)
     home.node.copies[0].discard()
     table = home.node.copies[0].table
-    table.meet({line: (clock + 2, clock + 2) for line, (clock, _) in table.lines.items()})  # as if it had run on
+    table.meet({line: (clock + 2, clock + 2) for line, (clock, *_) in table.lines.items()})  # as if it had run on
     sim.reload(fleet)
     restart()
     sim.run_until(lambda: sim.serving() and sim.primary() is other, 5, "a recovery")

@@ -20,7 +20,8 @@ STALLED_S = 1.0  # of a disk, after which its server gives its copy without sync
 NO_PROCESS = 0  # a start that names a disk and no running process
 OPERATOR = ""  # which no phone can be named. Its sessions are a cell's notices (`engine.seating.board`).
 
-Lines = dict[Line, tuple[Second, Second]]  # each line's clock and mark (`sessions.lines`)
+# Each line's clock and mark, and then the `Retention` that the mark was made under, if any (`sessions.lines`)
+Lines = dict[Line, Annotated[tuple[Second, ...], Meta(min_length=2, max_length=4)]]
 Progress = tuple[Count, Serial]  # an epoch, and a write of its primary
 Retention = tuple[Count, Count]  # an edition's number and its `retention_s`, or zeros if none was applied
 # The term in which a phone's request was last taken, and its place among that term's. See `Version.as_prefix`.
@@ -65,6 +66,7 @@ class Record(Struct, frozen=True, gc=False):
     retention: Retention = (0, 0)  # the latest that a primary has heard of, for successors that have missed it
     candidates: tuple[str, ...] = ()  # that its primary may have sent text to (`replication.holders`)
     former: tuple[tuple[str, Stamp], ...] = ()  # candidates, each with the second in which it left
+    notice: Rank = (0, 0)  # of the latest that may have been published
 
     @property
     def term(self) -> int:

@@ -50,7 +50,7 @@ class Ageing:
         ticked = lines.ticked(table.lines, table.line, self._retention_s)
         if (mark := ticked[table.line][1]) > table.marks.get(table.line, 0):
             primary.occupant.touch_seated(lines.stamp_of(table.line, mark))
-        self._take(ticked)
+        self._take(self._decided(ticked))
         self._second_seq = primary.seq + 1
         self.close_others()
         self._last_retention_s = primary.retention_s
@@ -71,7 +71,10 @@ class Ageing:
     def close_others(self) -> None:
         table = self._table
         if not self.closing and (closed := lines.closing(table.lines, table.clock, self._retention_s)):
-            self._close(closed)
+            self._close(self._decided(closed))
+
+    def _decided(self, marked: Lines) -> Lines:
+        return lines.made_under((self._primary.edition, self._retention_s), marked, self._table.lines)
 
     def expire(self, among: Collection[int], doomed: Callable[[Session], bool]) -> bool:
         """Only marks reach every copy, so those lines are closed once the others have left. False if none is doomed."""
@@ -100,10 +103,10 @@ class Ageing:
 
     def _take(self, news: Lines) -> None:
         """A write's marks apply before its pieces, so a session that was touched in time is written first."""
-        if rising := any(mark > self._table.marks.get(line, 0) for line, (_, mark) in news.items()):
+        if rising := any(mark > self._table.marks.get(line, 0) for line, (_, mark, *_) in news.items()):
             self._primary.occupant.flush()
-        self._context.copy.meet(news, {})
-        if rising and self._table.waits:  # another copy may spare a session that it has listed under its old stamp
+        spared = self._context.copy.meet(news, {})
+        if spared or (rising and self._table.waits):  # another copy may have listed such a session under its old stamp
             self._primary.restart_catch_ups()
         if rising and self._primary.occupant.open:
             self._primary.write([])

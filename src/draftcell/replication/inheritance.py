@@ -104,4 +104,4 @@ class Inheritance:
 
 def run_out(known: Lines) -> Lines:
     """Those lines, with marks past every session."""
-    return {line: (clock + AHEAD_S, clock + AHEAD_S) for line, (clock, _) in known.items()}
+    return {line: (clock + AHEAD_S, clock + AHEAD_S) for line, (clock, *_) in known.items()}

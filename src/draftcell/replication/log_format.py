@@ -8,7 +8,7 @@ the session's rank and stamp and the hash of the text before it, so one that fol
 import msgspec
 from msgspec import Struct
 
-from draftcell.protocol.peer import Lines, Piece, Progress, Record, Removal, Waits
+from draftcell.protocol.peer import Lines, Piece, Progress, Record, Removal, Retention, Waits
 
 
 class Standing(Struct, omit_defaults=True, gc=False):
@@ -23,6 +23,8 @@ class Standing(Struct, omit_defaults=True, gc=False):
     gone: list[bytes] = []  # sessions whose earlier pieces no longer count, as they were archived or erased
     rewriting: bool | None = None  # at a compaction: whether older logs are still needed
     waits: Waits = {}  # as for `lines`
+    marked_under: dict[int, tuple[int, ...]] = {}  # the rest of each of `lines`, which has only clocks and marks
+    served_under: Retention | None = None  # if it is not the record's
 
 
 _standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(Piece | str)

@@ -120,6 +120,11 @@ class Primary:
         return max([self._copy.retention_s, self._retention[1], *(each.retention_s for each in theirs if each)])
 
     @property
+    def edition(self) -> int:
+        """The number of the latest that it has heard of."""
+        return self._retention[0]
+
+    @property
     def seq(self) -> int:
         """Of the last write."""
         return self._streams.seq
@@ -278,7 +283,7 @@ class Primary:
             return False
         if known.epoch < self.epoch and not known.went_on_without(self.membership.record):
             return False
-        self.ageing.hear_of([*known.open_lines, *(line for line, (clock, _) in theirs.items() if clock)])
+        self.ageing.hear_of([*known.open_lines, *(line for line, (clock, *_) in theirs.items() if clock)])
         if self.ageing.closing and self.serving(self._context.clock.time()):
             return True
         self._context.rival = known

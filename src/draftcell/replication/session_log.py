@@ -15,7 +15,19 @@ from msgspec.structs import replace
 
 from draftcell.ports import Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.peer import Head, Lines, Piece, Progress, Record, Removal, Version, Waits, Witness, encode
+from draftcell.protocol.peer import (
+    Head,
+    Lines,
+    Piece,
+    Progress,
+    Record,
+    Removal,
+    Retention,
+    Version,
+    Waits,
+    Witness,
+    encode,
+)
 from draftcell.replication.log_format import Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
@@ -48,6 +60,7 @@ class SessionLog:
         self.discarded = False  # by this process, which a record may still list
         self.early = False  # a record may list this process, although it has yet to get the archive
         self.retention_s = retention_s
+        self.served_under = (0, 0)  # the record's `retention` when it was last in step
         self.written = 0
         self.synced = 0
         self.on_synced: Callable[[], object] = lambda: None
@@ -85,7 +98,7 @@ class SessionLog:
     def in_step(self, epoch: int, seq: int) -> None:
         """It now has all that this primary had, up to that write."""
         self.whole, self.in_step_epoch, self.in_step_seq, self.removed = True, epoch, seq, None
-        self.early = False
+        self.early, self.served_under = False, _retention(self.record)
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
@@ -111,12 +124,17 @@ class SessionLog:
                     return piece
         return None
 
-    def meet(self, theirs: Lines, their_waits: Waits) -> None:
-        """Take another copy's clocks and marks. A log's marks apply before its pieces, so what they spare is first."""
-        self.table.meet_waits(their_waits)
-        if spared := self.table.spare(theirs):
+    def meet(self, theirs: Lines, their_waits: Waits) -> bool:
+        """Take another copy's clocks and marks. True if any session was spared from them.
+
+        A log's marks apply before its pieces, so those sessions are written first.
+        """
+        table = self.table
+        table.meet_waits(their_waits)
+        if spared := [*table.overrule(theirs, self.served_under), *table.spare(theirs)]:
             self.save(spared)
-        self.table.meet(theirs)
+        table.meet(theirs)
+        return bool(spared)
 
     def erase(self, names: Collection[bytes]) -> list[Session]:
         """An erasure of these owners has become known. Returns the sessions that go."""
@@ -129,6 +147,8 @@ class SessionLog:
 
         That cell would close a line which it has never met. It cannot confirm that, so the copy waits the retention.
         """
+        if unneeded_s <= self.served_under[1] and lines.overruled(self.table.lines, theirs.lines, self.served_under):
+            return False
         closed = lines.closing(self.table.lines, theirs.clock, self.retention_s)
         return self.table.expired_by(theirs.lines | (closed if unneeded_s > self.retention_s else {}))
 
@@ -149,9 +169,7 @@ class SessionLog:
             head, used = texts.split(session.head)
             pieces.append(replace(session.piece(0), head=head))
             blocks |= used
-        standing = Standing(
-            self.record, False, table.clock, self.progress, self.removed, table.lines, waits=table.waits
-        )
+        standing = replace(self._standing_with(table.lines), whole=False, waits=table.waits)
         return [encode(entry) for entry in (standing, *blocks.values(), *pieces)]
 
     def stall(self) -> None:
@@ -203,11 +221,19 @@ class SessionLog:
     def _take_standing(self, entry: Standing) -> None:
         self.record, self.whole, self.removed, self.table.clock = entry.record, entry.whole, entry.removed, entry.clock
         self.in_step_epoch, self.in_step_seq = entry.progress
+        self.served_under = entry.served_under or _retention(entry.record)
         self.table.meet_waits(entry.waits)
         if entry.lines:
-            self.table.meet(entry.lines)
+            self.table.meet({line: state + entry.marked_under.get(line, ()) for line, state in entry.lines.items()})
         if entry.rewriting is not None:
             self._purge = entry.rewriting
+
+    def _standing_with(self, news: Lines) -> Standing:
+        pairs = {line: state[:2] for line, state in news.items()}
+        standing = Standing(self.record, self.whole, self.table.clock, self.progress, self.removed, pairs)
+        standing.marked_under = {line: state[2:] for line, state in news.items() if state[2:]}
+        standing.served_under = None if self.served_under == _retention(self.record) else self.served_under
+        return standing
 
     def _standing_now(self) -> tuple[Record | None, bool, int, int, Waits, Lines]:
         return self.record, self.whole, self.table.clock, self.in_step_epoch, self.table.waits, self.table.lines
@@ -226,7 +252,7 @@ class SessionLog:
         before, now, known = self._standing, self._standing_now(), self.table.lines
         news = known if gone is not None else {} if known is before[-1] else lines.news(before[-1], known)
         asked = waits.news(before[-2] if gone is None else {}, now[-2])
-        standing = encode(Standing(*now[:3], self.progress, self.removed, news, gone or [], rewriting, asked))
+        standing = encode(replace(self._standing_with(news), gone=gone or [], rewriting=rewriting, waits=asked))
         written = [standing, *map(encode, new_texts.values()), *kept, *[standing] * (gone is not None or now != before)]
         self._standing = now
         self._log_bytes += sum(map(len, written))
@@ -321,6 +347,10 @@ class SessionLog:
         self.synced += 1
         self._unsynced_since.popleft()
         self.on_synced()
+
+
+def _retention(record: Record | None) -> Retention:
+    return record.retention if record else (0, 0)
 
 
 def _size_bytes(session: Session) -> int:

@@ -49,7 +49,7 @@ class Streams:
         context, table = self._context, self._table
         self.seq += 1
         if self._complete:
-            context.copy.in_step_seq = self.seq
+            context.copy.in_step(self._primary.epoch, self.seq)
         told, self._told_lines = self._told_lines, table.lines
         news = None if table.lines is told else lines.news(told, table.lines)
         asked, self._told_waits = waits.news(self._told_waits, table.waits), table.waits

@@ -8,19 +8,22 @@ A primary adds each second that it serves to every line that it knows. So a line
 its sessions have really had, wherever it ran, and copies merge clocks and marks by taking the larger. A line that has
 been served for the whole retention closes all others, since their sessions are at least that old.
 
+A mark says under which edition's retention it was made. Restored disks may have forgotten a longer one, so a copy that
+was served under that moves what it covers to a twin of the line, which has the same seconds and no such mark.
+
 A stamp is one integer, with the line above the second. Stamps of one line compare as their seconds do.
 """
 
 from collections.abc import Iterable
 from hashlib import blake2b
 
-from draftcell.protocol.peer import Lines
+from draftcell.protocol.peer import Lines, Retention
 from draftcell.protocol.ranges import LINE_BITS, SECOND_BITS
 
 NO_LINE = 0
 CLOSED = (1 << SECOND_BITS) - 1  # a mark that every second is before
 SPANS_A_RETENTION = 15
-UNKNOWN = (0, 0)  # the clock and the mark of a line that a copy has not heard of
+UNKNOWN: tuple[int, ...] = (0, 0)  # the clock and the mark of a line that a copy has not heard of
 
 Marks = dict[int, int]  # by line: the first second that has not expired
 
@@ -47,7 +50,7 @@ def expired(stamp: int, marks: Marks) -> bool:
 
 
 def marks_of(lines: Lines) -> Marks:
-    return {line: mark for line, (_, mark) in lines.items() if mark}
+    return {line: mark for line, (_, mark, *_) in lines.items() if mark}
 
 
 def span_s(retention_s: int) -> int:
@@ -70,7 +73,7 @@ def place(stamp: int, now: int) -> int:
 def news(ours: Lines, theirs: Lines) -> Lines:
     """The lines that a merge changes."""
     pairs = ((line, ours.get(line, UNKNOWN), other) for line, other in theirs.items())
-    merged = {line: (max(own[0], other[0]), max(own[1], other[1])) for line, own, other in pairs}
+    merged = {line: (max(own[0], other[0]), *max(own[1:], other[1:])) for line, own, other in pairs}
     return {line: state for line, state in merged.items() if state != ours.get(line)}
 
 
@@ -85,7 +88,7 @@ def ticked(lines: Lines, own: int, retention_s: int) -> Lines:
     A deposed primary's disk may hold one second that was never confirmed, so each mark stays one further back. All the
     marks rise together, once any has passed a span, so that no copy of a session outlasts a later one in another line.
     """
-    clocks = {line: min(clock + 1, CLOSED - 1) for line, (clock, mark) in lines.items() if mark != CLOSED}
+    clocks = {line: min(clock + 1, CLOSED - 1) for line, (clock, mark, *_) in lines.items() if mark != CLOSED}
     marks = {line: max(clock - retention_s - 1, 0) for line, clock in clocks.items()}
     whole = {line: mark - mark % span_s(retention_s) for line, mark in marks.items()}
     due = any(mark > lines[line][1] for line, mark in whole.items())
@@ -93,16 +96,30 @@ def ticked(lines: Lines, own: int, retention_s: int) -> Lines:
 
 
 def still_open(lines: Lines) -> tuple[int, ...]:
-    return tuple(sorted(line for line, (_, mark) in lines.items() if mark != CLOSED))
+    return tuple(sorted(line for line, (_, mark, *_) in lines.items() if mark != CLOSED))
 
 
 def closing(lines: Lines, now: int, retention_s: int) -> Lines:
     """The other lines that are still open, as closed, once the present one has been served for the whole retention."""
     if second_of(now) <= retention_s:
         return {}
-    return {line: (clock, CLOSED) for line, (clock, mark) in lines.items() if mark != CLOSED and line != line_of(now)}
+    return {line: (lines[line][0], CLOSED) for line in still_open(lines) if line != line_of(now)}
+
+
+def made_under(retention: Retention, decided: Lines, known: Lines) -> Lines:
+    """Those lines, with the retention after each mark that has risen."""
+    return {line: (*state, *retention) if state[1] > known[line][1] else state for line, state in decided.items()}
+
+
+def overruled(ours: Lines, theirs: Lines, served_under: Retention) -> dict[int, tuple[int, tuple[int, int]]]:
+    """By each line whose mark rose under an earlier and shorter retention: its twin, with that one's clock and mark."""
+    twins, (edition, retention_s) = {}, served_under
+    for line, (clock, mark, *under) in news(ours, theirs).items():
+        if under[1:] and under[0] <= edition and under[1] < retention_s and mark > (own := ours.get(line, UNKNOWN)[1]):
+            twins[line] = draw(line, own, served_under), (clock, max(own, clock - retention_s - 1))
+    return twins
 
 
 def behind_s(ours: Lines, theirs: Lines) -> int:
     """The seconds of service that the other copy has seen and ours has not, as far as one line shows."""
-    return max([0, *(clock - ours.get(line, UNKNOWN)[0] for line, (clock, _) in theirs.items())])
+    return max([0, *(clock - ours.get(line, UNKNOWN)[0] for line, (clock, *_) in theirs.items())])

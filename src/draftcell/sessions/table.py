@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 
 from draftcell.ports import ArchiveReader
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import OPERATOR, Head, Lines, Piece, Version, Waits
+from draftcell.protocol.peer import OPERATOR, Head, Lines, Piece, Retention, Version, Waits
 from draftcell.protocol.phone import Finish
 from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
@@ -157,6 +157,18 @@ class Table:
             if owner(session.head.phone) == wait.owner and session.begins_with(wait.position, wait.text_hash):
                 self.hold(session.id)
                 session.touched = lines.stamp_of(wait.line, second)
+                pieces.append(session.piece(len(session.tokens)))
+        return pieces
+
+    def overrule(self, theirs: Lines, served_under: Retention) -> list[Piece]:
+        """Keep what those marks would expire too soon. Returns what to write."""
+        pieces = []
+        for line, (twin, state) in lines.overruled(self.lines, theirs, served_under).items():
+            first, end = lines.stamp_of(line, state[1]), lines.stamp_of(line, theirs[line][1])
+            for session in self.touched_in([stamp for stamp in self.stamps() if first <= stamp < end]):
+                self.meet({twin: state})
+                self.hold(session.id)
+                session.touched = lines.stamp_of(twin, lines.second_of(session.touched))
                 pieces.append(session.piece(len(session.tokens)))
         return pieces
 
