@@ -33,7 +33,8 @@ class Copy(NamedTuple):
     rank: int = 0
     length: int = 0
     text: str = ""
-    engine: str = ""
+    engine: str = ""  # a server with another model converts an old copy, of A's text, with none
+    old: bool = False
 
 
 class Texts(NamedTuple):
@@ -46,8 +47,14 @@ class Texts(NamedTuple):
     retracted: bool = False
 
 
-def texts(*mutants):
+def texts(*mutants, upgraded=False):
+    def told(copy, other):
+        agree = copy.text.startswith(other.text) or other.text.startswith(copy.text)
+        knows = other.old and (other.length >= copy.length or not other.rank or "any copy tells" in mutants)
+        return copy._replace(engine=other.engine) if copy.old and not copy.engine and knows and agree else copy
+
     def merged(ours, theirs):
+        ours, theirs = told(ours, theirs), told(theirs, ours)
         if theirs <= ours:
             return ours
         joins = "a prefix joins" in mutants and ours.text and theirs.text.startswith(ours.text)
@@ -86,9 +93,12 @@ def texts(*mutants):
             yield state._replace(runs=runs, copies=copies, seated=False, loan=None)
 
     def broken_promise(state):
-        joined = any(copy.text and not REPLIES[copy.engine].startswith(copy.text) for copy in state.copies)
+        joined = any(copy.text and not REPLIES[copy.engine or "A"].startswith(copy.text) for copy in state.copies)
         return "exact" if joined else "saved" * state.retracted
 
+    if upgraded:
+        olds = ((Copy(0, 2, "xa", "", True), Copy(0, len(text), text, "A", True), Copy()) for text in ("", "x"))
+        return explore([Texts(("B", "A", "A"), copies) for copies in olds], steps, broken_promise)
     return explore([Texts(runs) for runs in product(REPLIES, repeat=3)], steps, broken_promise)
 
 

@@ -24,3 +24,8 @@ def test_no_state_breaks_a_promise(model):
 )
 def test_each_rule_is_needed(model, mutant, promise):
     assert model(mutant)[0] == promise
+
+
+def test_an_old_copy_with_no_engine_takes_only_that_of_its_own_text():
+    assert texts(upgraded=True)[0] == ""
+    assert texts("any copy tells", upgraded=True)[0] == "exact"
