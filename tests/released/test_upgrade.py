@@ -16,8 +16,10 @@ from real_fleet import RealFleet, contents, refusal, resumed
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.net.credentials import Credentials
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.phone import Request, session_id
 from draftcell.records.lineage import read_stamp
+from draftcell.sessions.table import session_of
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 
 
@@ -89,3 +91,16 @@ def test_an_upgrade_with_another_model_is_refused_and_loses_nothing(fleet):
     assert "none of them can go on from this copy" in fleet.log("c")
     for phone, request, seen in replies(fleet):
         assert seen[:-1] + asyncio.run(resumed(fleet, "a", phone, request, len(seen) - 1)) == target_reply(1, request)
+
+
+@pytest.mark.parametrize("lengths", [(5, 3), (3, 5), (4, 4), (5, 0)])
+@pytest.mark.parametrize("fleet", [2], indirect=True)
+def test_a_copy_that_was_converted_with_no_engine_takes_that_of_another(fleet, lengths):
+    whole = max(reopened(fleet.folder / "a").values(), key=lambda piece: len(piece.tokens))
+    copies = [
+        msgspec.structs.replace(whole, tokens=whole.tokens[: 4 * length], finish=0, engine=engine)
+        for length, engine in zip(lengths, (NOBODY, 7), strict=True)
+    ]
+    for ours, theirs in copies, copies[::-1]:
+        assert (session := session_of(ours, ours.head)).take(theirs)
+        assert (len(session.tokens), session.engine) == (max(lengths), 7)

@@ -3,6 +3,8 @@
 from array import array
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.peer import Departure, Head, Origin, Piece, Rank, Version
 from draftcell.protocol.phone import Finish
@@ -85,6 +87,7 @@ class Session:
 
     def take(self, piece: Piece) -> bool:
         """Keep the text of whichever copy wins. False if the piece's does, and cannot be made from the two."""
+        piece = self._share_engine(piece)
         if self._takes_tail(piece) or not self._yields_to(piece):
             return True
         if not self.begins_with(piece.start, piece.before):
@@ -96,6 +99,20 @@ class Session:
         self.finish, self.rank, self.named, self.origin = piece.finish, piece.rank, piece.named, piece.origin
         self.engine, self.moves, self.left = piece.engine, piece.moves, piece.left
         return True
+
+    def _share_engine(self, piece: Piece) -> Piece:
+        """A server that lacks an old session's model converts it with no engine, and learns that from another copy.
+
+        A shorter copy that has been ranked since may have begun again on another engine, so it tells nothing.
+        """
+        if not (self.origin and piece.origin) or (self.engine == NOBODY) == (piece.engine == NOBODY):
+            return piece
+        unknown, known = sorted((self.version, version_of(piece)), key=lambda version: version.engine)
+        tells = known.length >= unknown.length or known.rank == UNRANKED
+        if not tells or self.contradicts(replace(piece, engine=self.engine)):
+            return piece
+        self.engine = known.engine
+        return replace(piece, engine=known.engine)
 
     def _takes_tail(self, piece: Piece) -> bool:
         """An unfinished winner keeps a loser's further tokens. Ranks, and so dates, then never shorten a reply.
