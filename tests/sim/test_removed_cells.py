@@ -378,3 +378,33 @@ def test_a_longer_retention_that_comes_just_as_the_doubt_ends_lets_no_short_copy
         wake()
     assert isinstance(probe.wait_for(wire.Admit | wire.Error), wire.Error)
     assert_gone_after_the_doubt(sim)
+
+
+def test_restarts_do_not_put_off_the_end_of_a_removed_cell():
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    sim.reload(without_the_cell(sim.fleet))
+    for _ in range(3):
+        assert holders(sim)
+        sim.run_for(7)
+        sim.faults.inject("power_cut")()
+    assert holders(sim) == []
+
+
+@pytest.mark.parametrize("missed", [False, True])
+def test_the_count_starts_again_if_the_cell_was_put_back_or_may_have_been(missed):
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    whole = sim.fleet
+    sim.reload(replace(without_the_cell(whole), edition="1-a"))
+    sim.run_for(12)
+    if not missed:
+        sim.reload(replace(whole, edition="2-b"))
+        sim.run_for(1)
+    start = sim.faults.inject("power_cut")
+    sim.fleet = replace(without_the_cell(whole), edition="3-c" if missed else "2-c")
+    start()
+    sim.run_for(12)
+    sim.reload(replace(whole, edition="4-d"))
+    sim.run_until(sim.serving, 8, "the cell to be served")
+    assert resumable(sim)

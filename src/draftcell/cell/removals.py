@@ -6,17 +6,25 @@ Its own file may be the only one that lacks the cell, and its copy may be the la
 - If most of them have the same cells as it has for `retention_s`, and none still holds this one, the cell was removed.
   The copy then leaves a note of how far it had got, since a server that was away keeps a shorter one.
   That note can expire the others' copies, so it waits for the longest `retention_s` that any of them has.
+
+The seconds are saved with the copy, so a restart goes on counting. They start again if the server has missed an
+edition, since that one may have put the cell back.
 """
 
 from collections.abc import Container
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from math import inf
 
 from draftcell.cell.peers import Peers
 from draftcell.protocol.peer import PreVote, Record, Witness
 from draftcell.replication.claims import newest_of
 from draftcell.replication.copies import Copies
+from draftcell.replication.log_format import Absent
+from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import ABSENT_S
+from draftcell.settings import edition_number
+
+HEARING_S = 2 * ABSENT_S  # after a start, for a server that still holds the cell to say so
 
 
 @dataclass
@@ -24,10 +32,16 @@ class Absence:
     """Of one cell from this server's fleet file."""
 
     record: Record | None  # the newest that has been heard of
-    seconds: float = 0.0
-    agreed_s: float = 0.0
+    edition: int
+    seconds: float
+    agreed_s: float
+    retentions_s: dict[str, int]  # of the other servers
+    heard_s: float = 0.0  # the part of `agreed_s` that this process has counted
     asked_at: float = -inf
-    retentions_s: dict[str, int] = field(default_factory=dict)  # of the other servers
+
+    @property
+    def saved(self) -> Absent:
+        return Absent(self.edition, int(self.seconds), int(self.agreed_s), tuple(self.retentions_s.items()))
 
 
 class Removals:
@@ -42,7 +56,11 @@ class Removals:
     def tick(self, now: float, elapsed_s: float, held: Container[int]) -> None:
         copies, peers = self._copies, self._peers
         unheld = [cell for cell, copy in copies.items() if cell not in held and copy.table]
-        self._absences = {cell: self._absences.get(cell) or Absence(copies[cell].record) for cell in unheld}
+        self._absences = {cell: self._absence(cell, copies[cell]) for cell in unheld}
+        for cell, copy in copies.items():
+            if (absent := self._absences[cell].saved if cell in unheld else None) != copy.absent:
+                copy.absent = absent
+                copy.save([])
         for cell, absence in self._absences.items():
             holders = filter(peers.fleet.server, absence.record.holders if absence.record else ())
             others = sorted({*holders, *peers.fleet.neighbours(self._name)} - {self._name})
@@ -54,8 +72,20 @@ class Removals:
             agreeing = sum(peers.shares(name, "cells") for name in others)
             if agreeing and 2 * (agreeing + 1) > len(others) + 1:
                 absence.agreed_s += elapsed_s
-            if absence.agreed_s > max([copies[cell].retention_s, *absence.retentions_s.values()]):
+                absence.heard_s += elapsed_s
+            longest_s = max([copies[cell].retention_s, *absence.retentions_s.values()])
+            if absence.agreed_s > longest_s and absence.heard_s > HEARING_S:
                 copies[cell].discard(removed=True)
+
+    def _absence(self, cell: int, copy: SessionLog) -> Absence:
+        edition = edition_number(self._peers.fleet.edition)
+        if (absence := self._absences.get(cell)) is None:
+            saved = copy.absent or Absent()
+            absence = Absence(copy.record, saved.edition, saved.seconds, saved.agreed_s, dict(saved.retentions_s))
+        if edition > absence.edition + 1:
+            absence.seconds = absence.agreed_s = 0.0
+        absence.edition = edition
+        return absence
 
     def counts_on_it(self, cell: int) -> bool:
         """Whether the cell would need this copy if it were put back, by the newest record that has been heard of."""

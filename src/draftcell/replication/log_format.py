@@ -11,6 +11,15 @@ from msgspec import Struct
 from draftcell.protocol.peer import Lines, Piece, Progress, Record, Removal, Retention, Waits
 
 
+class Absent(Struct, frozen=True, gc=False):
+    """For how long the cell has been out of this server's fleet file (`cell.removals`)."""
+
+    edition: int = 0  # the number of that file's
+    seconds: int = 0
+    agreed_s: int = 0
+    retentions_s: tuple[tuple[str, int], ...] = ()
+
+
 class Standing(Struct, omit_defaults=True, gc=False):
     """All of a copy but its sessions. The last in the log counts. Fields go by name, so more can be added."""
 
@@ -25,6 +34,7 @@ class Standing(Struct, omit_defaults=True, gc=False):
     waits: Waits = {}  # as for `lines`
     marked_under: dict[int, tuple[int, ...]] = {}  # the rest of each of `lines`, which has only clocks and marks
     served_under: Retention | None = None  # if it is not the record's
+    absent: Absent | None = None
 
 
 _standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(Piece | str)

@@ -28,7 +28,7 @@ from draftcell.protocol.peer import (
     Witness,
     encode,
 )
-from draftcell.replication.log_format import Standing, decode
+from draftcell.replication.log_format import Absent, Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
 from draftcell.sessions.erasures import Erasures, owners
@@ -57,6 +57,7 @@ class SessionLog:
         self.in_step_epoch = 0  # the last in which it held all that its primary did
         self.in_step_seq = 0  # and up to which write. It is saved only along with other changes.
         self.removed: Removal | None = None  # if it was dropped with its cell, until it is whole again
+        self.absent: Absent | None = None
         self.discarded = False  # by this process, which a record may still list
         self.early = False  # a record may list this process, although it has yet to get the archive
         self.retention_s = retention_s
@@ -221,7 +222,7 @@ class SessionLog:
     def _take_standing(self, entry: Standing) -> None:
         self.record, self.whole, self.removed, self.table.clock = entry.record, entry.whole, entry.removed, entry.clock
         self.in_step_epoch, self.in_step_seq = entry.progress
-        self.served_under = entry.served_under or _retention(entry.record)
+        self.served_under, self.absent = entry.served_under or _retention(entry.record), entry.absent
         self.table.meet_waits(entry.waits)
         if entry.lines:
             self.table.meet({line: state + entry.marked_under.get(line, ()) for line, state in entry.lines.items()})
@@ -233,10 +234,12 @@ class SessionLog:
         standing = Standing(self.record, self.whole, self.table.clock, self.progress, self.removed, pairs)
         standing.marked_under = {line: state[2:] for line, state in news.items() if state[2:]}
         standing.served_under = None if self.served_under == _retention(self.record) else self.served_under
+        standing.absent = self.absent
         return standing
 
-    def _standing_now(self) -> tuple[Record | None, bool, int, int, Waits, Lines]:
-        return self.record, self.whole, self.table.clock, self.in_step_epoch, self.table.waits, self.table.lines
+    def _standing_now(self) -> tuple[Record | None, bool, int, int, Absent | None, Waits, Lines]:
+        table = self.table
+        return self.record, self.whole, table.clock, self.in_step_epoch, self.absent, table.waits, table.lines
 
     def _encode(
         self, pieces: list[Piece], gone: list[bytes] | None = None, rewriting: bool | None = None
