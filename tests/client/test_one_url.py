@@ -216,3 +216,15 @@ def test_phones_are_told_no_folder_and_no_plug_ins_argument(model, shown):
         servers=tuple(ServerSettings(name=name) for name in "ab"), cells=CELLS, model=ModelSettings(name=model)
     )
     assert Directory(fleet, "b", fleet.model, 1, {})("", "ada").model == shown
+
+
+@pytest.mark.cluster
+def test_a_file_comes_from_another_server_if_the_one_that_named_it_has_gone(fleet):
+    async def run():
+        station = await find(fleet)
+        with socket.socket() as gone:
+            gone.bind(("127.0.0.1", 0))
+            station._url = f"wss://127.0.0.1:{gone.getsockname()[1]}"
+            assert await station.file("drafter.onnx") == TABLE
+
+    asyncio.run(run())

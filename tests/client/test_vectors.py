@@ -29,6 +29,7 @@ SCRIPTS = {
         "trees",
         "pacing",
         "packed",
+        "seats",
         "shared",
         "vouching",
     )

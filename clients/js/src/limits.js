@@ -7,7 +7,7 @@ export const MOST_BLOCKS = 255;
 export const MOST_PROMPT_BYTES = 131_072;
 
 // Half of a surrogate pair has no UTF-8 form.
-const isText = (value) => typeof value === "string" && !/\p{Surrogate}/u.test(value);
+export const isText = (value) => typeof value === "string" && !/\p{Surrogate}/u.test(value);
 const isWide = (value) => (Number.isSafeInteger(value) || typeof value === "bigint") && value >= 0 && value < 2n ** 64n;
 const isStop = (value) => isText(value) && value !== "" && [...value].length <= 64;
 const isAddress = (value) => /^wss?:\/\//.test(value) && URL.canParse(value);
@@ -19,6 +19,7 @@ export function demand(holds, message) {
 
 export function checkToken(token, name = "credential") {
   demand(isText(token) && token !== "", `${name} must be a phone token or a name, or a function that gives one`);
+  demand([...token].length <= 8192, `${name} may have 8,192 characters at most`);
   return token;
 }
 

@@ -22,6 +22,9 @@ const ASIDE_MS = 15_000;
 const BESIDE_AGAIN_MS = 4500;
 // Dearer than the handshake that it takes to be rid of it.
 const LONG_ASK_BYTES = 1000;
+// A standby that was only slow is soon listed again.
+const UNLISTED_KEPT_MS = 30_000;
+const MOST_MEMBERS = 16;
 const STUCK_MS = 1000;
 // The least time for which a guess has the uplink to itself.
 const GUESS_MS = 1000;
@@ -245,10 +248,18 @@ export class Links {
     return !link.status && (this.#crawling || !over);
   }
 
+  #dropUnlisted(now, flowing) {
+    for (const link of this.#links.values()) {
+      if (link === this.primary || this.#spares().includes(link.url)) link.listedAt = now;
+      else if (flowing && now - (link.listedAt ?? link.dialledAt) > UNLISTED_KEPT_MS) this.#drop(link, 0);
+    }
+  }
+
   /** Dials at most one server, since handshakes share a thin uplink. */
   dial({ spares }) {
     const now = this.#now();
     this.#lookOut(now);
+    this.#dropUnlisted(now, spares);
     const linked = (url) => this.#links.has(url) || url === this.#beside?.url;
     const due = (url) => !linked(url) && now >= (this.#redialAt.get(url) ?? 0);
     const opening = [...this.#links.values()].some((link) => this.#hasUplink(link, now));
@@ -480,7 +491,8 @@ export class Links {
     // The radio is back, and the primary should soon be heard.
     if (link.status && now - this.#heardAt > LIVE_MS) this.#relayAt = Math.max(this.#relayAt, now + LIVE_MS);
     this.#heardAt = now;
-    if (link === this.primary && message.ticket && message.type !== "Ack") this.#askingBytes = 0;
+    const answers = message.ticket && (message.type !== "Ack" || this.#askingBytes > LONG_ASK_BYTES);
+    if (link === this.primary && answers) this.#askingBytes = 0;
     this.#heardAgain(link);
     if (message.type === "Prefixes") link.prefixes = message;
     if (message.type === "Status") this.#follow(link, message);
@@ -492,7 +504,7 @@ export class Links {
   }
 
   #learn({ servers, epoch }) {
-    this.#members = noWeaker(servers, this.#options.servers);
+    this.#members = noWeaker(servers.slice(0, MOST_MEMBERS), this.#options.servers);
     // The winner of a new epoch is alive, whatever became of earlier dials to it.
     if (epoch !== this.#epoch && this.#epoch > 0) {
       this.#redialAt.delete(servers[0]);
@@ -547,7 +559,7 @@ export class Links {
     }
 
     // A server whose relay has ended may be about to serve, so its link is worth keeping.
-    if (old && old !== this.primary && this.padding > 0 && !(relayEnded && link === old)) {
+    if (old && old !== this.primary && this.#uploading && !(relayEnded && link === old)) {
       const drop = () => {
         if (old !== this.primary && [...this.#links.values()].includes(old)) this.#drop(old, REDIAL_MS.other);
       };

@@ -142,7 +142,7 @@ export class Phone {
       onToken: (token) => this.#links.greetWith(token),
       onSwitch: () => {
         this.#takePrefixes();
-        this.#running?.ask();
+        this.#running?.switched();
       },
       onMessage: (message, fromPrimary) => this.#receive(message, fromPrimary),
       onDenied: (reason) => this.#fail(new PhoneError("denied", reason)),

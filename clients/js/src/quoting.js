@@ -55,9 +55,11 @@ export class Quoter {
     this.#decode = decode;
   }
 
+  /** A turn takes the place of those that it continues, so that one conversation pushes out no other. */
   remember(id, request, tokens) {
     const blocks = [...request.prefix, request.prompt];
-    this.#earlier = [{ id, blocks, tokens }, ...this.#earlier].slice(0, SESSIONS_KEPT);
+    const others = this.#earlier.filter((each) => commonLength(each.blocks, request.prefix) < each.blocks.length);
+    this.#earlier = [{ id, blocks, tokens }, ...others].slice(0, SESSIONS_KEPT);
   }
 
   /** The message that asks. After one miss it quotes no session or notice, and after two it names no prefix. */

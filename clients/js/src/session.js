@@ -9,6 +9,9 @@ const ALIVE_MS = 2000;
 const ANSWER_MS = 3000;
 const SLOWEST_UPLOAD_MS_A_BYTE = 4;
 const MOST_DOUBLINGS = 3;
+const LEAST_RETRY_MS = 50;
+// A second less than a silent phone's seat is kept.
+const SEAT_SAFE_MS = 9000;
 const FINISHES = [null, "end", "length", "stop"];
 
 const littleEndian = (token) => [0, 8, 16, 24].map((shift) => (token >>> shift) & 255);
@@ -19,6 +22,8 @@ export class Session extends EventTarget {
   refusal = null;
   drafterError = null;
   accepted = 0;
+  /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
+  wantsSpares = false;
 
   #ticket;
   #nextTicket;
@@ -39,6 +44,9 @@ export class Session extends EventTarget {
   #askAt = 0;
   /** How many asks in a row have had no answer. */
   #repeats = 0;
+  /** That have gone up, less those that were refused. */
+  #asks = 0;
+  /** It has been told when to ask again. */
   #refused = false;
   #aliveAt = -Infinity;
   /** When the last draft with a stamp was sent. */
@@ -85,14 +93,17 @@ export class Session extends EventTarget {
     return this.#id ?? (this.#place.cell === this.#cell ? null : this.#place.session);
   }
 
-  /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
-  get wantsSpares() {
-    return this.#acked || this.#refused;
-  }
-
   enter(cell, links) {
     this.#cell = cell;
     this.#links = links;
+    this.#refused = false;
+    this.switched();
+  }
+
+  /** A newcomer that was refused keeps to its time, so that it does not crowd the resumes of a failover. */
+  switched() {
+    if (this.#refused && !this.#id) return;
+    this.wantsSpares = false;
     this.ask();
   }
 
@@ -102,6 +113,8 @@ export class Session extends EventTarget {
     const pacedMs = this.#resumed ? 0 : this.#links.pacer.waitMs;
     const request = { ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
     const bytes = this.#send({ ticket: this.#ticket, ...request });
+    if (bytes > 0 && !this.#resumed) this.#asks++;
+    this.#refused = false;
     // Each repeat waits twice as long, since on a thin uplink it only queues behind the one before.
     const waitMs = (ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE) * 2 ** Math.min(repeats, MOST_DOUBLINGS);
     this.#askAt = performance.now() + pacedMs + waitMs;
@@ -112,7 +125,8 @@ export class Session extends EventTarget {
     const now = performance.now();
     this.#links.pacer.release();
     if (this.#askAt !== null && now >= this.#askAt) this.ask(this.#repeats);
-    else if (this.#id && now - this.#links.pacer.sentAt >= ALIVE_MS) this.#sendAlive();
+    else if (this.#askAt === null && now - this.#links.pacer.sentAt > SEAT_SAFE_MS) this.ask();
+    else if (this.#id) this.#stayAlive();
     if (this.#orderedAt === null) return;
     this.#drafting.rest.waited(now - this.#orderedAt);
     this.#drafting.wake();
@@ -192,7 +206,7 @@ export class Session extends EventTarget {
       type: "Resume",
       session,
       position: final.length,
-      waited_ms: Math.round(performance.now() - this.#progressAt),
+      waited_ms: Math.min(Math.round(performance.now() - this.#progressAt), 2 ** 31 - 1),
       from_cell: cell === this.#cell ? null : cell,
       ...(final.length > 0 && { text_hash: crc32(final.flatMap(littleEndian)) }),
     };
@@ -202,14 +216,16 @@ export class Session extends EventTarget {
     if (this.#askAt === null) return this.ask();
     this.refusal = reason;
     this.#repeats = 1;
-    this.#refused = true;
+    this.wantsSpares = true;
   }
 
   #refuse({ retry_ms, reason }) {
-    this.#askAt = performance.now() + retry_ms;
+    // The admission of another ask has overtaken this, as from the last primary.
+    if (--this.#asks > 0 && this.#id) return this.ask();
+    this.#askAt = performance.now() + Math.max(retry_ms, LEAST_RETRY_MS);
     this.refusal = reason;
     this.#repeats = 0;
-    this.#refused = true;
+    this.#refused = this.wantsSpares = true;
   }
 
   #admit(session, fromPrimary) {
@@ -236,6 +252,10 @@ export class Session extends EventTarget {
       this.abandon(new PhoneError("contradiction", "the cell changed a token that it had made final"));
       return;
     }
+    if (ack.finish !== 0 && ack.tokens.length < known) {
+      this.abandon(new PhoneError("contradiction", "the cell ended the reply before tokens that were final"));
+      return;
+    }
     const fresh = ack.tokens.slice(known);
     if (ack.tokens.length > 0) this.#acked = this.#place.shown = true;
     if (fresh.length > 0) {
@@ -251,18 +271,24 @@ export class Session extends EventTarget {
       return;
     }
     if (fromPrimary && answered) {
+      this.wantsSpares = final.length > 0;
       this.chain.follow(ack);
       this.#orderedAt = ack.order.draft_max > 0 ? performance.now() : null;
       // Heavy drafts alone cannot tell the server a long round trip from a weak channel.
       if (this.#links.padding > 0 && performance.now() - this.#aliveAt >= ALIVE_MS) this.#sendAlive();
       this.#sendDraft();
-    } else if (fromPrimary && this.#repeats > 0 && ack.tokens.length === 0) {
+    } else if (fromPrimary && !this.#refused && ack.tokens.length === 0) {
       // A sign of progress in a prefill, so the request need not go up again.
       this.#askAt = performance.now() + ANSWER_MS;
       this.refusal = null;
+      this.#stayAlive();
     }
     this.#drafting.wake();
     this.#changed();
+  }
+
+  #stayAlive() {
+    if (performance.now() - this.#links.pacer.sentAt >= ALIVE_MS) this.#sendAlive();
   }
 
   #sendAlive() {

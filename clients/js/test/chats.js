@@ -158,3 +158,9 @@ test("a reply that 0.5.0 saved, with no session, still goes on", async (t) => {
   await reply.whole();
   assert.deepEqual([reply.tokens, reply.saved.session], [TARGET, session]);
 });
+
+test("a reply that 0.5.0 saved is not called whole if the cell's is shorter", async (t) => {
+  const { session, cell, ...saved } = await savedAt(t, "flo", 5);
+  const reply = (await rider(t, { token: "flo", station: "harrow" })).resume({ ...saved, tokens: [...TARGET, 7] });
+  await assert.rejects(reply.whole(), { code: "contradiction" });
+});

@@ -527,3 +527,30 @@ test("a saved reply with no session is not vouched for below what was shown", (t
     ...[ack(A, 1, [11]), inDoubt(3), sent({ type: "Resume", position: 2, vouch: 73 })],
   );
 });
+
+test("a phone is heard from during a long prefill", async (t) => {
+  const script = new Script(t);
+  await script.run(...asked(), ...Array.from({ length: 10 }, () => [wait(1000), ack(A, 0, [])]).flat(), sent());
+  assert.ok(script.alives.length >= 3, `${script.alives}`);
+});
+
+test("a long conversation leaves another to be quoted", () => {
+  const [quoter, other, prefix] = [new Quoter(null), "Where are the lifts at this station?", []];
+  quoter.remember("other", { prefix: [], prompt: other }, []);
+  for (let turn = 0; turn < 10; prefix.push(`${turn++}`)) quoter.remember(turn, { prefix, prompt: `${turn}` }, []);
+  assert.deepEqual(quoter.ask({ prefix: [other], prompt: "And?" }, 0).passages, [[1, "other", 0, 1], null]);
+});
+
+test("a look at the notice leaves an ask that is waiting for the share", (t) => {
+  const paced = { share_bytes_s: 100, overhead_bytes: 0, packed_ms: 0, relayed: false, doubt: 0, notice: "v1" };
+  const long = { do: "ask", request: { ...ASK.request, prompt: "Hi".repeat(50) } };
+  return new Script(t).run(
+    ...[long, dials(A), status(A, paced), { do: "cancel" }, ASK, { do: "look", at: "notice" }, wait(1400)],
+    sent({ type: "Ask" }, { type: "Leave" }, { type: "Look" }, { type: "Ask" }),
+  );
+});
+
+test("a token that no server would read is refused", () => {
+  const options = { servers: [A], credential: "a".repeat(8193), WebSocket: class {} };
+  assert.throws(() => new Phone(options), { code: "bad_request" });
+});

@@ -176,7 +176,8 @@ class Turn:
                 await reply.admission()
             finally:
                 hint.cancel()
-            screen = self._screen = self._screen or self._stack.enter_context(ReplyScreen(Console()))
+            console = Console(force_terminal=sys.stdout.isatty())  # FORCE_COLOR would make rich take a pipe for one
+            screen = self._screen = self._screen or self._stack.enter_context(ReplyScreen(console))
             try:
                 async for update in reply.updates(drafts=screen.shows_drafts):
                     if update.final:

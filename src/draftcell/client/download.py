@@ -17,12 +17,14 @@ from draftcell.protocol.phone import File
 TRIES = 3  # a radio drops out, and in the middle of a reload only some of a proxy's servers have a new file
 
 
-async def download(url: str, file: File, tls: ssl.SSLContext | None, patience_s: float, cache: Path | None) -> bytes:
+async def download(
+    urls: list[str], file: File, tls: ssl.SSLContext | None, patience_s: float, cache: Path | None
+) -> bytes:
     usual = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "draftcell", "files")
     path = (cache or usual) / file.sha256
     with suppress(OSError, ValueError):
         return await asyncio.to_thread(lambda: _checked(path.read_bytes(), file))
-    for failures in range(TRIES):
+    for failures, url in [*((0, url) for url in urls), *((failures, urls[0]) for failures in range(1, TRIES))]:
         await asyncio.sleep(failures * REDIAL_S)
         try:
             data = await asyncio.to_thread(_checked, await _get(url, file, tls, patience_s), file)

@@ -20,6 +20,7 @@ from draftcell.protocol.phone import (
     Alive,
     Answer,
     Finish,
+    Leave,
     NamingAdmit,
     Refuse,
     Request,
@@ -248,7 +249,7 @@ class Session:
                 return
             known = tokens[ack.position : ack.position + len(new)]
             if new[: len(known)] != known:
-                self.end(ContradictionError(f"the cell changed tokens that were final, from position {ack.position}"))
+                self._contradicted(f"the cell changed tokens that were final, from position {ack.position}")
                 return
             new = new[len(known) :]
         tokens += new
@@ -295,10 +296,14 @@ class Session:
 
     def _complete(self, ack: Ack) -> None:
         if (end := ack.position + len(ack.tokens)) < len(self.tokens):
-            self.end(ContradictionError(f"the cell ended the reply at {end}, before tokens that were final"))
+            self._contradicted(f"the cell ended the reply at {end}, before tokens that were final")
         else:
             self.finish = ack.finish
             self.end(None)
+
+    def _contradicted(self, how: str) -> None:
+        self._links.send(encode(Leave()))
+        self.end(ContradictionError(how))
 
     def _cancel_retry(self) -> None:
         if self._retry is not None:

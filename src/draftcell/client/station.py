@@ -51,7 +51,8 @@ class Station:
         """One of `files`. It is downloaded only if the cache lacks it."""
         from draftcell.client.download import download  # it imports aiohttp, which a phone does not otherwise need
 
-        return await download(f"http{self._url[2:]}", self.files[name], self._tls, self._patience_s, self._cache)
+        urls = [f"http{url[2:]}" for url in dict.fromkeys([self._url, *self.servers])]
+        return await download(urls, self.files[name], self._tls, self._patience_s, self._cache)
 
     async def text(self) -> Text | None:
         """The model's tokenizer and chat template. None for a plug-in, since a server may not choose code to run."""

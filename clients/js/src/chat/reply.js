@@ -2,6 +2,8 @@ import { PhoneError } from "../error.js";
 import { readCalls } from "./calls.js";
 import { ReplyText } from "./stops.js";
 
+const notAsSaved = () => new PhoneError("contradiction", "the cell's reply is not the one that was saved");
+
 /** The assistant's next message, as it grows. It fires `change` with its text, its draft and `saved`, and when it ends. */
 export class ChatReply extends EventTarget {
   #reply;
@@ -107,9 +109,7 @@ export class ChatReply extends EventTarget {
       let position = 0;
       for await (const token of this.#reply) {
         if (position === this.#tokens.length) this.#add(token);
-        if (token !== this.#tokens[position++]) {
-          throw new PhoneError("contradiction", "the cell's reply is not the one that was saved");
-        }
+        if (token !== this.#tokens[position++]) throw notAsSaved();
         this.#reread(null);
         if (this.#read.stopped) break;
         this.#changed();
@@ -125,6 +125,7 @@ export class ChatReply extends EventTarget {
 
   #end(finish) {
     if (finish === "cancelled") return finish;
+    if (this.#reply.tokens.length < this.#tokens.length) throw notAsSaved();
     this.#replyText.end();
     this.#reread(finish);
     // The model's own stop strings end any reply, even inside a call or a JSON value, unless they spell its end token.

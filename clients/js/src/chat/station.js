@@ -1,7 +1,7 @@
 // From one URL to a station's cell, its servers, and the files that they publish.
 import { noWeaker } from "../addresses.js";
 import { PhoneError } from "../error.js";
-import { checkToken, demand } from "../limits.js";
+import { checkToken, demand, isText } from "../limits.js";
 import { decode, encode } from "../wire.js";
 
 const FIRST_TRY_MS = 3000;
@@ -66,7 +66,7 @@ export class Station {
       /^(http|ws)s?:\/\//.test(options.url) && URL.canParse(options.url),
       "url must begin with https://, wss://, http:// or ws://",
     );
-    demand(typeof station === "string", "station must be a name");
+    demand(isText(station) && [...station].length <= 100, "station must be a name of up to 100 characters");
     if (typeof token !== "function") checkToken(token, "token");
     const given = `${options.url}`.replace(/^http/, "ws");
     const urls = [...new Set([given, ...noWeaker(servers, [given])])];
