@@ -139,6 +139,6 @@ async def test_bad_options_get_one_line(tmp_path):
 async def test_a_pipe_gets_only_final_text_even_if_colour_is_forced(monkeypatch, capsys):
     monkeypatch.setenv("FORCE_COLOR", "1")
     monkeypatch.setenv("TERM", "xterm")
-    async with StubCell([5, 6, 7, 8, 0]) as cell, Client(cell.urls, "ada") as client:
+    async with StubCell([500, 600, 700, 0]) as cell, Client(cell.urls, "ada") as client:
         await Turn(client, Words(), Console(stderr=True), 1, 0.0).take(Conversation(Words(), None, 9), "A")
-    assert capsys.readouterr().out == b"".join(map(Words().piece, [5, 6, 7, 8])).decode() + "\n"
+    assert capsys.readouterr().out == b"".join(map(Words().piece, [500, 600, 700])).decode() + "\n"

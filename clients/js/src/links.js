@@ -133,6 +133,16 @@ export class Links {
     return [...open.sort((one, other) => other.heardAt - one.heardAt).map((link) => link.url), ...this.#known()];
   }
 
+  /** Every address that it knows has failed, so the cell may have others by now. */
+  get astray() {
+    return !this.primary && this.#known().every((url) => this.#failedAt.has(url) && !this.#deniedBy.has(url));
+  }
+
+  relocate(servers) {
+    if (!this.astray || servers.every((url) => this.#failedAt.has(url))) return;
+    [this.#options.servers, this.#members] = [[...servers], []];
+  }
+
   get everServed() {
     return this.#servedIn > 0;
   }

@@ -9,6 +9,7 @@ import { Session } from "./session.js";
 import { Voucher } from "./vouching.js";
 
 const TICK_MS = 50;
+const LOCATE_AGAIN_MS = 5000;
 
 /** Asks a cell for replies, one at a time, and hides its failovers. It dials only while it needs an answer. */
 export class Phone {
@@ -25,6 +26,9 @@ export class Phone {
   /** The calls of `prefixes` and `notice` that are waiting for a primary. */
   #waiting = [];
   #drafts;
+  /** Gives the cell's present servers. */
+  #locate;
+  #locateAt = -Infinity;
 
   constructor({
     servers,
@@ -33,6 +37,7 @@ export class Phone {
     drafter = null,
     tokenizer = drafter?.tokenizer ?? 0,
     decode = null,
+    locate = null,
     WebSocket = globalThis.WebSocket,
   }) {
     checkIdentity(credential, tokenizer);
@@ -40,6 +45,7 @@ export class Phone {
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
     this.#hello = { type: "Hello", version: 1, credential, tokenizer, relays: true };
     this.#WebSocket = WebSocket;
+    this.#locate = locate;
     this.#drafting = new Drafting(drafter);
     this.#drafts = drafter !== null;
     this.#quoter = new Quoter(decode);
@@ -192,11 +198,22 @@ export class Phone {
       this.#timer ??= setInterval(() => this.#tick(), TICK_MS);
       session?.tick();
       this.#links.askForRelay();
+      // A reply that this cell was serving knows its latest addresses, and needs the uplink for them.
+      if (this.#links.astray && !(session?.admitted && this.#links.everServed)) this.#relocate();
       this.#links.dial({ spares: session?.wantsSpares });
     } else {
       this.#links.forgetDenials();
       this.#stopTimer();
     }
+  }
+
+  async #relocate() {
+    if (!this.#locate || performance.now() < this.#locateAt) return;
+    this.#locateAt = Infinity;
+    const links = this.#links;
+    // If this fails too, the phone's own trouble is what the app is told.
+    links.relocate(await this.#locate().catch(() => []));
+    this.#locateAt = performance.now() + LOCATE_AGAIN_MS;
   }
 
   #stopTimer() {

@@ -29,13 +29,15 @@ function fleet(t) {
   const [faults, servers] = [{}, ["ws://a", "ws://b", "ws://c"]];
   class WebSocket {
     constructor(url) {
-      this.fault = faults[url];
+      [this.url, this.fault] = [url, faults[url]];
       if (this.fault !== "silent") setTimeout(() => this.onopen?.());
     }
     send(bytes) {
       const { type, station } = decode(bytes);
       const reason = station === "nowhere" ? "denied: there is no such station" : this.fault;
       if (reason) return this.onclose({ reason });
+      const status = { type: "Status", epoch: 1, serving: true, servers: [this.url], padding: 0 };
+      if (type === "Hello") this.onmessage({ data: encode(status) });
       if (type !== "Find") return;
       const files = { "text.json": [Buffer.from(station).toString("hex"), 1] };
       const found = { station, cell: 0, servers, model: station, tokenizer: station === "foreign" ? 2 : 1, files };
@@ -53,7 +55,7 @@ function fleet(t) {
     t.after(() => client.close());
     return client;
   };
-  return { faults, rider };
+  return { faults, servers, rider };
 }
 
 function promptOf(client) {
@@ -101,4 +103,12 @@ test("a chat has the template of the model that will answer it, or is refused", 
   await client.move("usual");
   await client.move("foreign");
   assert.deepEqual([client.model, promptOf(client)], ["usual", "usual"]);
+});
+
+test("a client whose servers all have new addresses finds its station again", { timeout: 20_000 }, async (t) => {
+  const { faults, servers, rider } = fleet(t);
+  const client = await rider({ url: "ws://fleet" });
+  for (const url of servers.splice(0, 3, "ws://new")) faults[url] = "it is down";
+  await client.prefixes();
+  assert.equal(client.primary, "ws://new");
 });

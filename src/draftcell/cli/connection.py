@@ -72,6 +72,9 @@ class Phones:
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self._staff_tokens: TokenFile | None = None
         self._published: Table | None = None
+        self._names: dict[int, str] = {}  # of the stations that were found by URL
+        self._filed: set[int] = set()  # the cells whose servers the fleet file gave
+        self._finding: dict[int, asyncio.Task[None]] = {}
         if options.url is None:
             self._read_stations(fleet, stations)
         elif options.server or options.cell:
@@ -89,7 +92,9 @@ class Phones:
         servers = {options.cell: LOCAL_SERVERS}
         if fleet is not None:
             servers = {cell.id: cell_urls(fleet, cell.id) for cell in fleet.cells}
-        servers |= dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
+        given = dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
+        self._filed = servers.keys() - given
+        servers |= given
         if options.cell not in servers:
             raise UserError(f"{self._fleet_file}: cells: there is no cell {options.cell}")
         settings = dict.fromkeys(servers, self._target)
@@ -111,6 +116,7 @@ class Phones:
         found = [await find_station(url, name, token, tls=self._tls, patience_s=options.patience_s) for name in names]
         first, cells = found[0], {name: each.cell for name, each in zip(names, found, strict=True) if name}
         self.stations = Stations({each.cell: each.servers for each in found}, first.cell, cells)
+        self._names = {each.cell: each.name for each in found}
         texts: dict[str, Text | None] = {}
         for each in found:
             named = options.model if each.model == first.model else None
@@ -122,6 +128,24 @@ class Phones:
                     raise UserError(printable(f"the fleet's model is {each.model}: {advice}"))
                 self.stations.models[each.cell] = Model(named or each.model, text, each.context_tokens)
         self._published = None if options.drafter else await first.ngrams()
+
+    async def _locate(self, cell: int) -> Sequence[str]:
+        """An edit may have given the cell other addresses since the start. Phones that ask together share one look."""
+        if cell not in self._finding or self._finding[cell].done():
+            self._finding[cell] = asyncio.create_task(self._find_again(cell))
+        await asyncio.shield(self._finding[cell])
+        return self.stations.servers[cell]
+
+    async def _find_again(self, cell: int) -> None:
+        with contextlib.suppress(ClientError, UserError):
+            if (url := self._options.url) is not None:
+                token, patience_s = self._credential(0), self._options.patience_s
+                found = await find_station(url, self._names[cell], token, tls=self._tls, patience_s=patience_s)
+                self.stations.servers = {**self.stations.servers, cell: found.servers}
+            elif self._fleet_file is not None and cell in self._filed:
+                fleet = load_fleet(self._fleet_file)
+                filed = {each.id: cell_urls(fleet, each.id) for each in fleet.cells if each.id in self._filed}
+                self.stations.servers = {**self.stations.servers, **filed}
 
     def hire(self, count: int, token_file: Path | None) -> int:
         """How many staff phones there are. A cell takes any other token for a rider's, so none is let through."""
@@ -153,6 +177,7 @@ class Phones:
                 drafter=self._new_drafter(number),
                 tls=self._tls,
                 patience_s=self._options.patience_s,
+                locate=self._locate,
             )
         except ValueError as error:
             raise UserError(str(error)) from None

@@ -3,8 +3,9 @@
 import asyncio
 import math
 import ssl
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Self, TypeVar
 
 from msgspec import Struct
@@ -30,6 +31,7 @@ SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants 
 LOOK_EVERY_S = 0.01
 ENQUIRY_GAP_S = 0.02  # which keeps well within a link's rate of messages
 ENQUIRE_AGAIN_S = 1.0
+LOCATE_AGAIN_S = 5.0
 USUALLY_KEPT, NOTHING_KEPT = Kept(0, 900, ()), Kept(0, 0, ())
 
 Shared = TypeVar("Shared")
@@ -202,6 +204,7 @@ class Client:
     or any name if the cell has no secret, or a function (plain or async) that gives the current token before each dial.
     `text` is the tokenizer of the cell's model, which the cell then checks.
     A reply fails once the cell has shown no progress for `patience_s` of the time in which this process ran.
+    `locate` gives a cell's present servers, if it can. It is called when none of those that the phone knows answers.
     """
 
     def __init__(
@@ -215,6 +218,7 @@ class Client:
         tls: ssl.SSLContext | None = None,
         patience_s: float = 30.0,
         network: Network | None = None,
+        locate: Callable[[int], Awaitable[Sequence[str]]] | None = None,
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
@@ -229,7 +233,9 @@ class Client:
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         token = credential if isinstance(credential, str) else Renewable(credential)
         self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
-        self._phone.told = self._told
+        self._phone.told, self._phone.astray = self._told, self._astray
+        self._locate = locate
+        self._locating: asyncio.Task[None] | None = None
         self._kept, self._answered, self._enquiring = USUALLY_KEPT, asyncio.Event(), asyncio.Lock()
         self._enquire_at = 0.0
 
@@ -246,13 +252,18 @@ class Client:
         patience_s: float = 30.0,
     ) -> Self:
         """A client at that station. Unless given its own, it has the fleet's tokenizer and any published n-grams."""
-        found = await find_station(url, station, credential, tls=tls, patience_s=patience_s)
+        find = partial(find_station, url, station, credential, tls=tls, patience_s=patience_s)
+        found = await find()
         text = text or await found.text()
         if drafter is None and (table := await found.ngrams()) is not None:
             drafter = NgramDrafter(table, text)
-        return cls(
-            found.servers, credential, cell=found.cell, text=text, drafter=drafter, tls=tls, patience_s=patience_s
-        )
+
+        async def locate(cell: int) -> Sequence[str]:
+            again = await find() if cell == found.cell else None
+            return again.servers if again and again.cell == cell else ()
+
+        phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s)
+        return phone(found.servers, credential, cell=found.cell, locate=locate)
 
     @property
     def primary(self) -> str | None:
@@ -327,6 +338,19 @@ class Client:
             self._kept = kept
             self._answered.set()
 
+    def _astray(self) -> None:
+        async def relocate(locate: Callable[[int], Awaitable[Sequence[str]]]) -> None:
+            with suppress(ClientError):  # the phone's own trouble is what the app is told
+                self._phone.links.relocate(await locate(self._phone.cell))
+            await asyncio.sleep(LOCATE_AGAIN_S)
+
+        if self._locate is not None and (self._locating is None or self._locating.done()):
+            self._locating = asyncio.create_task(relocate(self._locate))
+
+    def _stop_locating(self) -> None:
+        if self._locating is not None:
+            self._locating.cancel()
+
     async def _link(self) -> None:
         phone = self._phone
         while phone.links.primary is None:
@@ -365,6 +389,7 @@ class Client:
         """The rider is now at another station. A reply under way continues there."""
         self._check_open()
         self._phone.move(servers, cell)
+        self._stop_locating()
 
     def leave(self) -> None:
         """Give up the seat now, cancelling any reply under way. The links stay open for the next."""
@@ -378,6 +403,7 @@ class Client:
         if self._reply is not None:
             self._reply.cancel(UnavailableError("the client was closed"))
         self._phone.close()
+        self._stop_locating()
 
     async def __aenter__(self) -> Self:
         return self

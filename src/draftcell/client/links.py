@@ -153,6 +153,7 @@ class Links:
         self._last_primary: Line | None = None
         self._redial_at: dict[str, float] = {}
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
+        self._failed: set[str] = set()  # dials, since any server was heard
         self._denied_by: set[str] = set()  # in this search for a primary
         self._shunned: set[str] = set()  # spares that could not get in, and are left alone while there is a primary
         self._likeliest_failed_at = 0.0
@@ -175,6 +176,16 @@ class Links:
     def all_deny(self) -> bool:
         """Any number of servers may have a wrong date or an old secret, so one that is silent may yet serve."""
         return {*self._members, *self._seeds} <= self._denied_by
+
+    @property
+    def astray(self) -> bool:
+        """Every address that it knows has failed, so the cell may have others by now."""
+        return self._needed and self.primary is None and {*self._members, *self._seeds} <= self._failed
+
+    def relocate(self, servers: Sequence[str]) -> None:
+        if self.astray and {*servers} - self._failed:
+            self._members = self._seeds = list(servers)
+            self._dial_next()
 
     @property
     def ungreeted(self) -> list[Line]:
@@ -393,6 +404,7 @@ class Links:
         line.status = status
         self._unreached.pop(line.url, None)
         self._denied_by.discard(line.url)
+        self._failed.clear()
         if status.servers and status.epoch > self.known_epoch:
             self._redial_at.pop(status.servers[0], None)  # whatever was wrong with it, it has won an epoch since
         self.known_epoch = self._newest_epoch()
@@ -503,6 +515,8 @@ class Links:
         del self._lines[line.url]
         if self._needed and self.primary is None and line.status is None and why.startswith(DENIED):
             self._denied_by.add(line.url)
+        elif self.primary is None and line.status is None:
+            self._failed.add(line.url)
         self._redial_at[line.url] = self._clock.time() + self._about(redial_s)
         if line is self.primary:
             self._lose_primary(f"{line.url}: {why}")

@@ -87,6 +87,7 @@ class Phone:
         self.denial: str | None = None  # the latest since there was a primary
         self.denial_is_final = False
         self.told: Callable[[Kept], object] = lambda kept: None
+        self.astray: Callable[[], object] = lambda: None
         self.enquiries = 0
         self._clock = clock
         self._network = network
@@ -278,6 +279,9 @@ class Phone:
     def tick(self, now: float) -> None:
         if session := self.session:
             session.tick(now)
+        # A reply that this cell was serving knows its latest addresses, and needs the uplink for them.
+        if self.links.astray and not (self._begun and self.links.epoch):
+            self.astray()
 
     def _leave_after(self, session: Session) -> None:
         """The primary cannot know that the last ack arrived, so it holds the seat until it is told."""

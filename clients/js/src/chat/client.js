@@ -10,6 +10,8 @@ import { Station } from "./station.js";
 import { ModelText } from "./text.js";
 
 const SESSION_BYTES = 12;
+// Enough for the weakest phone's handshake.
+const LOCATE_MS = 10_000;
 const TEXT = "text.json";
 
 const areCounts = (value) => Array.isArray(value) && value.every(isCount);
@@ -49,6 +51,7 @@ class Client {
   #blocks;
   #drafter;
   #phone;
+  #closing = new AbortController();
   #moves = 0;
   #lastMade = 0;
 
@@ -56,11 +59,12 @@ class Client {
     const { servers, cell, tokenizer } = station;
     const { token: credential, WebSocket } = options;
     const decode = (tokens) => this.#text.decode(tokens);
+    const locate = async () => (await this.#find({ station: this.station, patienceMs: LOCATE_MS })).servers;
     this.#options = options;
     this.#station = station;
     this.#use(station, text);
     this.#drafter = drafter;
-    this.#phone = new Phone({ servers, cell, tokenizer, credential, drafter, decode, WebSocket });
+    this.#phone = new Phone({ servers, cell, tokenizer, credential, drafter, decode, locate, WebSocket });
   }
 
   get station() {
@@ -119,7 +123,7 @@ class Client {
   /** The rider is now at another station of the fleet. A running reply continues there. */
   async move(name) {
     const move = ++this.#moves;
-    const station = await Station.find({ ...this.#options, station: name }, this.#phone.known);
+    const station = await this.#find({ station: name }, this.#phone.known);
     if (move < this.#lastMade) return;
     [this.#station, this.#lastMade] = [station, move];
     this.#phone.move(station);
@@ -129,6 +133,8 @@ class Client {
   }
 
   close() {
+    this.#closing.abort(new PhoneError("closed", "the phone was closed"));
+    this.#closing = new AbortController();
     this.#phone.close();
     this.#drafter?.close?.();
   }
@@ -140,6 +146,10 @@ class Client {
 
   get #lacksText() {
     return this.#fitsStation && this.#station.hashOf(TEXT) !== this.#textFrom.hashOf(TEXT);
+  }
+
+  #find(options, known) {
+    return Station.find({ ...this.#options, ...options, signal: this.#closing.signal }, known);
   }
 
   #use(station, text) {

@@ -72,6 +72,7 @@ export class Station {
     const urls = [...new Set([given, ...noWeaker(servers, [given])])];
     const until = performance.now() + patienceMs;
     for (let tryMs = Math.max(FIRST_TRY_MS, TRIES_AT_ONCE * aloneMs); ;) {
+      options.signal?.throwIfAborted();
       const outcomes = await askInTurn(urls, options, Math.min(tryMs, until - performance.now()));
       const answer = outcomes.find(({ data }) => data);
       if (answer) {
