@@ -30,6 +30,8 @@ A relayed link carries the standby's prefixes. So the primary's `Status` on it n
 Up to 11 bytes in a relayed `Status`, and one more `Status` on each link after an edit of the prefixes. A relayed phone that has never had the primary's version waits for a standby to catch up.
 A phone trusts whichever server leads, so it is for the servers to keep one that is behind from leading.
 
+The first version broke JavaScript's drafters in browsers. It made `quoting.js` import `links.js`, and so a package, which a worker cannot resolve. Only the tests in Chromium showed that.
+
 ## The tests
 
 `test_standbys_that_are_behind_give_a_phone_no_old_prefix`, and the scripts about prefixes in `tests/vectors/shared.json`.

@@ -7,6 +7,7 @@ import { Contact } from "./contact.js";
 import { checkToken } from "./limits.js";
 import { Lookout } from "./lookout.js";
 import { Pacer } from "./pacer.js";
+import { NO_PREFIXES } from "./quoting.js";
 import { decode, encode } from "./wire.js";
 
 const SILENT_MS = 2500;
@@ -46,8 +47,6 @@ const ANNOUNCED_BYTES = 2000;
 const ALIVE = { type: "Alive", stamp: null, held_ms: 0 };
 const PACED = ["Ask", "Compose", "Draft"];
 const BESIDE_A_SESSION = ["Alive", "Enquire", "Look"];
-
-export const NO_PREFIXES = { version: 0, texts: {} };
 
 // A whole cell's TLS handshakes at once would make a standby late.
 const spreadMs = (url) => (isEncrypted(url) ? Math.random() * TLS_SPARE_SPREAD_MS : 0);

@@ -1,5 +1,4 @@
 // Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies.
-import { NO_PREFIXES } from "./links.js";
 import { Noticeboard } from "./noticeboard.js";
 
 const SESSIONS_KEPT = 8;
@@ -7,6 +6,8 @@ const MOST_QUOTES = 8;
 // A quote costs about this many bytes.
 const LEAST_CHARS = 32;
 const [NAMED, BLOCKS, SAID] = [0, 1, 2];
+
+export const NO_PREFIXES = { version: 0, texts: {} };
 
 const utf8 = (text) => new TextEncoder().encode(text);
 
