@@ -6,6 +6,7 @@ import os
 import subprocess
 from contextlib import AsyncExitStack, asynccontextmanager
 
+import msgspec
 import pytest
 import trustme
 import uvloop
@@ -17,6 +18,7 @@ from tools import need
 from draftcell.errors import UserError
 from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.models.standin.hashed import HashVerifier
+from draftcell.protocol.peer import Member, Record
 from draftcell.records.binding import Binding
 from draftcell.records.client import CellRecords, open_store, opened_for_command
 from draftcell.records.lineage import read_stamp
@@ -38,7 +40,7 @@ def in_file(path):
 class Server:
     def __init__(self, fleet, folder):
         store = open_store(fleet.records)
-        self.binding = Binding(store, fleet, folder)
+        self.binding = Binding(store, fleet, folder, folder.name)
         self.records = CellRecords(store, self.binding)
 
     async def call(self, method, *arguments):
@@ -86,6 +88,29 @@ def test_another_fleets_folder_and_records_are_refused(tmp_path):
             UserError, match=f"{ids[0]}, and the records are of fleet {successor.binding.lineage.fleet}"
         ):
             await start(ours, tmp_path / "a")
+
+    run(script)
+
+
+@pytest.mark.parametrize("doubted", ["a", "c"])
+def test_a_fleet_that_empty_folders_founded_gives_way_if_it_waits_for_that_server_or_is_adopted(tmp_path, doubted):
+    async def script(start):
+        fleet = fleet_on(in_file(tmp_path / "records"))
+        old = (await start(fleet, tmp_path / "a")).binding.lineage
+        (tmp_path / "records").unlink()
+        founder = await start(fleet, tmp_path / "b")
+        record = msgspec.json.encode(Record(1, 1, Member("b", 1), (), unmerged=(doubted,)))
+        new = founder.binding.lineage
+        assert await founder.call("swap", 0, None, record) and new.fleet != old.fleet
+        if doubted != "a":
+            with pytest.raises(UserError, match=r"Keep the folder.*adopt-store"):
+                await start(fleet, tmp_path / "a")
+            async with opened_for_command(fleet.records) as store:
+                for lineage in (old, new):
+                    assert (await Registry(store, fleet).adopt(lineage)).fleet == old.fleet
+        survivor = await start(fleet, tmp_path / "a")
+        assert await founder.call("read", 0) == await survivor.call("read", 0) == record
+        assert founder.binding.lineage.fleet == survivor.binding.lineage.fleet == old.fleet
 
     run(script)
 

@@ -19,15 +19,16 @@ from draftcell.settings import Fleet
 def adopt_store(*, data: Path, fleet: FleetPath = LOCAL_FLEET) -> None:
     """Make the record store in the fleet file the fleet's own, after the old one was lost. No session is lost.
 
-    The new store may be empty or restored from a snapshot. The old one must be gone for good. Running servers follow
-    within seconds, and `draftcell recover` rebuilds the records of cells that have no primary.
+    The new store may be empty, restored from a snapshot, or already in use by servers that started with empty folders.
+    The old one must be gone for good. Running servers follow within seconds, and `draftcell recover` rebuilds the
+    records of cells that have no primary.
 
     Example: `draftcell adopt-store --fleet fleet.toml --data /var/lib/draftcell`
 
     Parameters
     ----------
     data
-        The data folder of any server of the fleet, which may be running. It says which fleet this is.
+        The data folder of a server that used the old store, which may be running. It says which fleet this is.
     """
     stamp = read_stamp(data)
     if stamp is None:

@@ -44,7 +44,7 @@ def refuse_later_formats(folder: Path) -> None:
     if (found := max(_numbered(folder, "format"), default=0)) > FORMAT:
         raise UserError(
             f"{folder}: the data folder has format {found}, and this draftcell reads up to {FORMAT}: "
-            "upgrade draftcell, or start with an empty folder"
+            "upgrade draftcell, and keep the folder"
         )
 
 

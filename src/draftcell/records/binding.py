@@ -46,7 +46,7 @@ class Binding:
         self.expected = Identity("", b"")  # matches no store
         self._on_change: Callable[[Lineage], object] = lambda lineage: None
         self._store = store
-        self._registry = Registry(store, fleet)
+        self._registry = Registry(store, fleet, name)
         self._folder = folder
         self._on_site = any(name in cell.site for cell in fleet.cells)
         self._stamp: Stamp | None = None

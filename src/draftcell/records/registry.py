@@ -10,19 +10,26 @@ from msgspec.structs import replace
 
 from draftcell import __version__
 from draftcell.errors import UserError
+from draftcell.protocol.peer import Record
 from draftcell.records.identity import describe, identify
 from draftcell.records.lineage import FENCE, Lineage, Stamp, decoded
 from draftcell.records.store import LINEAGE, SERVERS, Identity, Store, StoreError
 from draftcell.settings import Fleet
 
 ADOPT = "If the old store is gone for good, run `draftcell adopt-store --data FOLDER` on this server"
+UNITE = (
+    "Keep the folder, which may have the only copy of some replies. If that fleet is this one's own servers, started "
+    "with empty folders after the records were lost, run `draftcell adopt-store --data FOLDER` on this server"
+)
 
 
 class Registry:
     """Owns the lineage in the store. A mismatch raises UserError before anything is written; StoreError means retry."""
 
-    def __init__(self, store: Store, fleet: Fleet) -> None:
+    def __init__(self, store: Store, fleet: Fleet, name: str = "") -> None:
+        """`name` is the server's, if it is one."""
         self._store = store
+        self._name = name
         self._cells = [cell.id for cell in fleet.cells]
         self._servers = {f"{server.host}:{server.peer_port}" for server in fleet.servers}
 
@@ -57,7 +64,9 @@ class Registry:
         """Make this store the home of the fleet that stamped a folder."""
         found, _ = await self._look(patient=True)
         stored = decoded(found.lineage, Lineage)
-        if stored is not None and stored.fleet != held.fleet:
+        if stored is not None and stored.replaces == held.fleet:
+            held = stored
+        elif stored is not None and stored.fleet != held.fleet:
             held = await self._displace(found, stored, held)
         elif stored is not None:
             held = _later(stored, held)
@@ -68,8 +77,11 @@ class Registry:
     def _first(self, found: Identity) -> Lineage:
         return Lineage(fleet=secrets.token_hex(8), model="", cluster=FENCE.format(found.cluster, __version__))
 
-    async def _has_cells(self, found: Identity) -> bool:
-        return any(await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells)))
+    async def _awaited(self, found: Identity) -> bool:
+        """Every cell that the store has is in doubt of this server's copy."""
+        values = await asyncio.gather(*(self._store.read(cell, found) for cell in self._cells))
+        records = (decoded(value, Record) for value in values if value)
+        return all(record is not None and self._name in record.unmerged for record in records)
 
     async def _look(self, patient: bool, stamp: Stamp | None = None) -> tuple[Identity, bool]:
         found, most_answer = await identify(self._store, patient, stamp.lineage.store if stamp else "")
@@ -83,17 +95,22 @@ class Registry:
             return stored
         if here != (held.store, stamp.place):
             ours = f"the data folder is of fleet {held.fleet}, with its records in {held.store} at {stamp.place}"
-            advice = ADOPT if stored is None or stored.fleet == held.fleet else "Use an empty folder"
+            advice = ADOPT if stored is None or stored.fleet == held.fleet else UNITE
             raise UserError(f"{ours}, but the fleet file names {describe(found)}, at {here[1]}. {advice}")
         if stored is None:
             return held
-        return _later(stored, held) if stored.fleet == held.fleet else await self._displace(found, stored, held)
+        if stored.fleet == held.fleet:
+            return _later(stored, held)
+        if not await self._awaited(found):
+            sides = f"the data folder is of fleet {held.fleet}, and the records are of fleet {stored.fleet}"
+            raise UserError(f"{sides}. {UNITE}")
+        return await self._displace(found, stored, held)
 
     async def _displace(self, found: Identity, stored: Lineage, held: Lineage) -> Lineage:
-        """A server with an empty folder may be first at an emptied store. Its fleet gives way until it has a cell."""
-        if await self._has_cells(found):
-            sides = f"the data folder is of fleet {held.fleet}, and the records are of fleet {stored.fleet}"
-            raise UserError(f"{sides}. Use an empty folder, or that fleet's own records")
+        """Servers with empty folders may be first at an emptied store. Their fleet takes the folder's id.
+
+        Its cells go on, and merge the folder's copies as they would any server's that had been away.
+        """
         await self._check_servers(found, stored)
         return replace(held, replaces=stored.fleet, revision=_after(held.revision))
 
