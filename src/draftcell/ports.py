@@ -188,6 +188,9 @@ class RecordsAndErasures(Records, Protocol):
         self, parts: list[int], done: Callable[[StoredErasures], object], failed: Callable[[str], object]
     ) -> None: ...
 
+    def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
+        """The seconds since each was recorded, at least. Any that the store cannot tell are left out, or are 0."""
+
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:

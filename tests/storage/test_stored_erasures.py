@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+import time
 from contextlib import asynccontextmanager
 
 import pytest
@@ -12,6 +13,7 @@ from storage.test_records import store
 from draftcell.disk import erasure_file
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.protocol.erasures import ERASURE_BYTES
+from draftcell.records.client import opened_for_command
 from draftcell.sessions.erasures import Erasures, unpack, writes
 
 
@@ -38,6 +40,19 @@ def test_a_store_lists_each_part_and_takes_erasures_only_on_the_sums_that_were_r
             assert await client.swap(0, before, b"first")
             assert (after := await client.look(0)).erasure_sums == wanted.sums
             assert await client.swap(0, after, b"second")
+
+    uvloop.run(run())
+
+
+def test_etcd_tells_an_erasures_age_and_never_overstates_it(tmp_path):
+    async def run():
+        async with store("etcd", tmp_path) as (_, etcd), opened_for_command(etcd.settings) as records:
+            (dated, other), began = unpack(in_part(7, 2)), time.monotonic()
+            await records.start_age(dated)
+            await asyncio.sleep(2.1)
+            await records.start_age(dated)  # as when the command is run again
+            assert 1 <= await records.age_s(dated) <= time.monotonic() - began
+            assert await records.age_s(other) == 0
 
     uvloop.run(run())
 

@@ -311,7 +311,7 @@ class Node:
         names = owners(new)
         for number, copy in self.copies.items():
             if service := (cell := self.cells.get(number)) and cell.service:
-                service.session_manager.erasing(self._clock.time())
+                service.session_manager.erasing(names, self._clock.time())
             self.copies.erased += len(copy.erase(names)) * bool(service)
 
     def _tick(self) -> None:

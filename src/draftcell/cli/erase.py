@@ -6,6 +6,7 @@ import re
 import secrets
 import sys
 import time
+from collections.abc import Iterable
 
 import msgspec
 
@@ -14,7 +15,8 @@ from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import Edition, FleetFile
 from draftcell.errors import UserError
-from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
+from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure, ServerStatus
+from draftcell.protocol.greeting import UNNAMED_RELEASE
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
 from draftcell.sessions.erasures import owner, writes
@@ -70,6 +72,7 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
 
     body, unrecorded = msgspec.json.encode(erasure), "it has not been asked"
     async with AdminClient(fleet) as admin:
+        _check_releases((await admin.statuses(fleet.servers)).values())
         print(f"erasure {erasure.id}", flush=True)
         while True:
             unrecorded = unrecorded and await _record(fleet, owner(erasure.phone) + bytes.fromhex(erasure.id))
@@ -87,6 +90,14 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
     return _verdict(erasure, unrecorded, left)
 
 
+def _check_releases(statuses: Iterable[ServerStatus | AdminError]) -> None:
+    """Those servers would not read the erasure until their upgrade, when it would take all that was asked since."""
+    if old := [each.name for each in statuses if isinstance(each, ServerStatus) and each.release == UNNAMED_RELEASE]:
+        raise UserError(
+            f"nothing was erased, as {old[0]} runs {UNNAMED_RELEASE}: use its own `draftcell erase`, or upgrade first"
+        )
+
+
 async def _record(fleet: Fleet, packed: bytes) -> str:
     """Why the record store lacks the erasure, if it may."""
     try:
@@ -96,6 +107,7 @@ async def _record(fleet: Fleet, packed: bytes) -> str:
             while write := next(writes([packed[0]], await store.read_erasures([packed[0]]), packed), None):
                 if not await store.write_erasures(write):  # another erasure came first
                     await asyncio.sleep(random.uniform(0, RETRY_S / 5))
+            await store.start_age(packed)
     except (StoreError, UserError, TimeoutError) as error:
         return str(error) or "no answer in time"
     return ""

@@ -2,9 +2,10 @@
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from draftcell.protocol.message import Message
+from draftcell.protocol.ranges import Seconds
 
 OWNER_BYTES, ID_BYTES = 12, 8
 ERASURE_BYTES = OWNER_BYTES + ID_BYTES
@@ -18,6 +19,7 @@ class ErasureNews(Message):
     erasures: bytes = b""  # new ones, or the whole parts that were wanted
     sums: bytes = b""  # of the sender's set, unless this link has had them and every erasure since
     wanted: Annotated[bytes, Meta(max_length=MOST_WANTED)] = b""  # the numbers of parts
+    ages_s: dict[bytes, Seconds] = field(default_factory=dict)  # of some of `erasures`, at least
 
     def __post_init__(self) -> None:
         if len(self.erasures) % ERASURE_BYTES or len(self.sums) not in (0, PARTS * SUM_BYTES):

@@ -77,6 +77,12 @@ class CellRecords:
     ) -> None:
         self._start(self._erasing, lambda: self._store.read_erasures(parts, self._expected()), done, failed)
 
+    def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
+        async def ask() -> dict[bytes, float]:
+            return dict(zip(erasures, await asyncio.gather(*map(self._store.age_s, erasures)), strict=True))
+
+        self._start(self._erasing, ask, done, lambda reason: done({}))
+
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:

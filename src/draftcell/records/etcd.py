@@ -6,6 +6,7 @@ import re
 from base64 import b64encode
 from binascii import unhexlify
 from collections.abc import Mapping
+from hashlib import blake2b
 from math import inf
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from draftcell.net.tls import client_context
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.etcd_connections import Connections
-from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
+from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Lease, Range, Transaction
 from draftcell.records.pacing import Pace
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
@@ -37,6 +38,7 @@ ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8
 CELLS_A_CALL = 100  # etcd takes 128 steps in a transaction
 NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
 NAMES |= {EDITION: "settings", RESTART: "restart"}
+AGE_COUNTED_S = 30 * 86_400
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
 
@@ -161,6 +163,18 @@ class EtcdStore(Store):
         puts.append(_put(self._key(ERASURE_SUMS), write.sums))
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, *puts], "failure": reads}
         return (await self._call(transaction, expected))[0].succeeded
+
+    async def start_age(self, erasure: bytes) -> None:
+        """By a lease that holds no key. A new leader or a restore starts it again, which only makes it seem younger."""
+        await self._lease("grant", erasure, TTL=AGE_COUNTED_S)
+
+    async def age_s(self, erasure: bytes) -> float:
+        lease = await self._lease("timetolive", erasure)
+        return max(lease.granted_s - lease.left_s - 1, 0)  # what is left is rounded down
+
+    async def _lease(self, call: str, erasure: bytes, **more: int) -> Lease:
+        number = int.from_bytes(blake2b(self._prefix.encode() + erasure, digest_size=8).digest()) >> 1
+        return await self._members[self._preferred % len(self._members)].lease(call, {"ID": str(number), **more})
 
     async def probe(self, expected: Identity | None = None) -> None:
         never = self._equal(LINEAGE, "MOD", mod_revision="-1")

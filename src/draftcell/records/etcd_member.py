@@ -73,6 +73,11 @@ class Transaction(Struct):
     era: int = 0  # of the connection that it came on
 
 
+class Lease(Struct, rename={"left_s": "TTL", "granted_s": "grantedTTL"}):
+    left_s: int = 0  # -1 if there is no such lease
+    granted_s: int = 0
+
+
 class Login(Struct):
     token: str
 
@@ -133,6 +138,14 @@ class EtcdMember:
         finally:
             if call in self._pool.waiting:  # so it has not been sent
                 call.cancel()
+
+    async def lease(self, call: str, body: Mapping[str, object]) -> Lease:
+        """An empty one if anything goes wrong. It follows a transaction, which has logged in."""
+        try:
+            data, _ = await self._post(f"lease/{call}", body, TRY_FOR_S, self._token)
+            return msgspec.json.decode(data, type=Lease, strict=False)
+        except (*FAILURES, StoreError, msgspec.MsgspecError):
+            return Lease()
 
     def close(self) -> None:
         for task in filter(None, (self._login, *self._calls)):

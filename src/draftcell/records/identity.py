@@ -83,6 +83,12 @@ class CheckedStore(Store):
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         return await self._call(partial(self._store.write_erasures, write), expected)
 
+    async def start_age(self, erasure: bytes) -> None:
+        await self._store.start_age(erasure)
+
+    async def age_s(self, erasure: bytes) -> float:
+        return await self._store.age_s(erasure)
+
     async def probe(self, expected: Identity | None = None) -> None:
         await self._read(self._store.probe, expected)
 

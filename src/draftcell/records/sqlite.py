@@ -73,6 +73,12 @@ class SqliteStore(Store):
         sums = {"cell": ERASURE_SUMS, "old": _hex(write.old_sums), "new": write.sums.hex()}
         return bool((await self._ask(expected, **sums, erasures=list(map(_hex, unpack(write.packed)))))["value"])
 
+    async def start_age(self, erasure: bytes) -> None:
+        """No server is ever cut off from a file on its own machine, so none hears of an erasure late."""
+
+    async def age_s(self, erasure: bytes) -> float:
+        return 0.0
+
     async def probe(self, expected: Identity | None = None) -> None:
         await self.swap(LINEAGE, Reading(None, "no era", None), b"", expected)
 

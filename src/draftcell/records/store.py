@@ -63,6 +63,12 @@ class Store(Protocol):
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         """False if the store has other sums, as it has after an earlier try that landed."""
 
+    async def start_age(self, erasure: bytes) -> None:
+        """Count its age from now, if the store can."""
+
+    async def age_s(self, erasure: bytes) -> float:
+        """At least."""
+
     async def probe(self, expected: Identity | None = None) -> None:
         """Try a swap that can never land, which a store that takes none refuses all the same."""
 

@@ -1,7 +1,7 @@
 """The fleet's erasures: one set, which only grows, so copies of it can meet in any order.
 
 An erasure is an owner's hash and a random id. It has no time. A session names the erasures of its owner that were known
-when it was made, and is dead wherever another is known.
+when it was made, and is dead wherever another is known. Its primary may add those that provably came before it.
 
 The set is kept in 256 parts, by the first byte of the owner's hash, and each part has a checksum. Two copies compare
 those sums, and send only the parts that differ. Erasures are always packed end to end, at 20 bytes each.
@@ -21,6 +21,7 @@ from draftcell.protocol.peer import Origin
 from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
+CLOCK_RATE = 0.9  # of any machine's clock, at least, against any other's
 EMPTY_SUM = bytes(SUM_BYTES)
 NO_SUMS = EMPTY_SUM * PARTS
 
@@ -68,6 +69,7 @@ class Erasures:
     def __init__(self, packed: bytes = b"") -> None:
         self.sums = NO_SUMS
         self.listeners: list[Callable[[bytes], object]] = []  # each is given the new erasures, from inside `add`
+        self.made_by: dict[bytes, float] = {}  # for some of the erasures: a later moment, on this process's clock
         self._parts = [b""] * PARTS
         self._contained = {EMPTY_SUM}  # the sum of each part that it has had or taken in: it has all of those for good
         self.add(packed)
@@ -97,6 +99,16 @@ class Erasures:
         """Whether an erasure of that phone is known that its session does not name."""
         unnamed = set(self.ids(owner(phone))).difference(unpack(named, ID_BYTES)) if self else ()
         return any(reaches(erasure_id, origin) for erasure_id in unnamed)
+
+    def note_ages(self, ages_s: dict[bytes, float], now: float) -> None:
+        """Those erasures are at least so old. Call before they are added."""
+        for erasure, age_s in ages_s.items():
+            self.made_by[erasure] = min(self.made_by.get(erasure, now), now - CLOCK_RATE * age_s)
+
+    def ages_s(self, packed: bytes, now: float) -> dict[bytes, float]:
+        return {
+            erasure: now - self.made_by[erasure] for erasure in unpack(packed) if self.made_by.get(erasure, now) < now
+        }
 
     def add(self, packed: bytes) -> bytes:
         """Returns those that are new."""

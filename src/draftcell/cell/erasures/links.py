@@ -8,7 +8,7 @@ from draftcell.cell.peers import Peers
 from draftcell.protocol.erasures import ERASURE_BYTES, MOST_WANTED, ErasureNews
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.timing import ANSWER_S
-from draftcell.sessions.erasures import Erasures, from_part
+from draftcell.sessions.erasures import Erasures, from_part, unpack
 
 MOST_PASSED_BYTES = 100 * ERASURE_BYTES  # for more, the sums are shorter
 MOST_HELD = 1000  # messages. Any may be lost.
@@ -64,10 +64,13 @@ class ErasureLinks:
             self._deliver(sender, message)
 
     def _hear(self, name: str, news: ErasureNews) -> None:
-        erasures = self._erasures
+        erasures, now = self._erasures, self._peers.clock.time()
+        erasures.note_ages(news.ages_s, now)
         erasures.add(news.erasures)
         if news.wanted:
-            self._peers.send_to(name, ErasureNews(0, erasures.packed(news.wanted), erasures.sums), one_off=True)
+            packed = erasures.packed(news.wanted)
+            answer = ErasureNews(0, packed, erasures.sums, ages_s=erasures.ages_s(packed, now))
+            self._peers.send_to(name, answer, one_off=True)
         if news.sums:
             ahead = self._ahead.setdefault(name, Ahead(news.sums))
             ahead.sums = news.sums
@@ -75,6 +78,10 @@ class ErasureLinks:
                 ahead.ask_at = -inf
 
     def _pass_on(self, new: bytes) -> None:
-        news = ErasureNews(0, new) if len(new) <= MOST_PASSED_BYTES else ErasureNews(0, sums=self._erasures.sums)
+        erasures, now = self._erasures, self._peers.clock.time()
+        news = ErasureNews(0, sums=erasures.sums)
+        if len(new) <= MOST_PASSED_BYTES:
+            erasures.note_ages(dict.fromkeys(unpack(new), 0.0), now)
+            news = ErasureNews(0, new, ages_s=erasures.ages_s(new, now))
         for name in list(self._peers.outbound):
             self._peers.send_to(name, news, one_off=True)

@@ -14,6 +14,7 @@ from draftcell.sessions.converted import erasures_in_record, with_erasures_of
 from draftcell.sessions.erasures import NO_SUMS, Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
+MOST_DATED = 8  # of one read's erasures. A server that lacks more is filling a new folder.
 LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
 REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
 
@@ -74,7 +75,7 @@ class ErasureStore(Records):
             self.read(0, lambda reading: None, lambda reason: None)
         if not self._busy and now >= self._retry_at and (parts := self._next_parts(now) or self._in_turn(now)):
             self._busy, parts = True, from_part(parts, self._phase)[:PARTS_A_READ]
-            self._store.read_erasures(parts, partial(self._compare, parts), self._failed)
+            self._store.read_erasures(parts, partial(self._date, parts), self._failed)
 
     def agrees(self, part: int) -> bool:
         """At the last reading, the store had all of that part that this server has now."""
@@ -100,7 +101,15 @@ class ErasureStore(Records):
         self._reread, self._reread_at = parts[-1], now + REREAD_EVERY_S
         return parts
 
-    def _compare(self, parts: list[int], stored: StoredErasures) -> None:
+    def _date(self, parts: list[int], stored: StoredErasures) -> None:
+        new = sorted(set(unpack(stored.packed)).difference(unpack(self._erasures.packed(parts))))
+        if 0 < len(new) <= MOST_DATED:
+            self._store.read_ages(new, partial(self._compare, parts, stored))
+        else:
+            self._compare(parts, stored, {})
+
+    def _compare(self, parts: list[int], stored: StoredErasures, ages_s: dict[bytes, float]) -> None:
+        self._erasures.note_ages(ages_s, self._clock.time())
         self._erasures.add(stored.packed)
         self._sums = sums = stored.sums or b""
         self._listed.update(each for part, each in enumerate(unpack(sums, SUM_BYTES)) if part in parts)

@@ -51,7 +51,7 @@ class Migrations:
 
     def __init__(self, context: Context, epoch: int, holders: Callable[[int], list[str]]) -> None:
         self._context = context
-        self.cell = context.cell
+        self.cell, self.clock = context.cell, context.clock
         self._holders = holders
         self._numbers = count(epoch << 32)
         self._migrations: dict[int, Migration] = {}

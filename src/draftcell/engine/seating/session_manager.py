@@ -10,6 +10,7 @@ from draftcell.engine.limits import Limit
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
 from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted, full
+from draftcell.engine.seating.births import Births
 from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError, UnknownNoticeError
@@ -82,6 +83,7 @@ class SessionManager:
         self._table = scheduler.primary.table
         self._doubt = scheduler.primary.doubt
         self.migrations = migrations
+        self._births = Births(scheduler, migrations.clock)
         self._contests = Contests()
         self._holds = Holds()
         self._composer = composer
@@ -245,8 +247,9 @@ class SessionManager:
                 self._scheduler.touch(seat.session)
         self.flush()
 
-    def erasing(self, now: float) -> None:
+    def erasing(self, owners: set[bytes], now: float) -> None:
         """Erased sessions are about to be dropped, so stop serving them, and write whatever is waiting."""
+        self._births.spare(owners)
         for link in [link for link, (request, _) in self._holds.requests.items() if isinstance(request, Ask)]:
             self._withdraw(link)  # another try would save its prompt anew. A phone that still wants it asks again.
         self.migrations.call_off_asks()
@@ -502,6 +505,7 @@ class SessionManager:
             self.adopted(Adopted([], [session]), now)
             session.start_over()
         session.engine = engine.identity
+        self._births.note(session, ask)
         self._seat(connection, resume, session, now, new=True)
 
     def _unfit(self, engine: Engine, request: Request) -> str:

@@ -51,7 +51,9 @@ class EraseCommand:
     def _record(self) -> bool:
         store, parts = self._trial.store, [self._packed[0]]
         steps = writes(parts, store.erasures(parts), self._packed)
-        return not store.outages[None] and all(map(store.write_erasures, steps))
+        if recorded := not store.outages[None] and all(map(store.write_erasures, steps)):
+            store.leases.setdefault(self._packed, store.world.now)
+        return recorded
 
     def _call(self, machine: Machine) -> Steps:
         """Servers hear at different moments, so a rider can move or ask in between."""

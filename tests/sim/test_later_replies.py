@@ -1,0 +1,75 @@
+"""An erasure that a cell hears of late spares the replies that provably began after it."""
+
+import pytest
+from sim.test_erasures_spread import put
+from sim.test_expiry_by_line import QUIET, holders
+from simulated import LONG, Probe, running, stored, target
+
+from draftcell.protocol import phone as wire
+from draftcell.sessions.erasures import owner
+
+ERASURE = owner("probe") + bytes(8)
+EARLIER, LATER = wire.Request("Where is my bag?", 1, 5), wire.Request("Where is the exit?", 2, 5)
+
+
+def reply(sim, ask):
+    (probe := Probe(sim)).send(ask)
+    probe.finish()
+    probe.send(wire.Leave())
+    sim.run_for(5)
+    return probe
+
+
+def erased_during_a_cut(site=False, dated=True):
+    sim = running(QUIET, servers=4, for_s=4, stations=[{"server": 0, "site_disk": True}] * site)
+    heal = sim.faults.inject_into("backhaul_cut", [sim.machines["s0"]]) if site else sim.store.cut_off(None)
+    sim.run_for(5)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    put(sim.store, ERASURE)
+    sim.store.leases |= {ERASURE: sim.world.now} if dated else {}
+    sim.run_for(20)
+    return sim, heal
+
+
+@pytest.mark.parametrize("site", [False, True])
+def test_the_earlier_reply_goes_and_the_later_one_stays_on_every_disk(site):
+    sim, heal = erased_during_a_cut(site)
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    sim.run_for(60)
+    reply(sim, wire.Ask(1, wire.Request("And the lift?", 3, 5)))
+    heal()
+    sim.run_for(15)
+    sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    assert holders(sim, EARLIER) == []
+    assert stored(sim, LATER) == shown and len(holders(sim, LATER)) >= 3
+
+
+@pytest.mark.parametrize("first", ["s0", "s1"])
+def test_a_running_reply_goes_on_whichever_server_hears_first(first):
+    sim, heal = erased_during_a_cut()
+    (probe := Probe(sim)).ask(request := wire.Request(LONG.prompt, LONG.seed, 300))
+    for name in sim.machines.keys() - {first}:
+        sim.store.cut_off(name)
+    heal()
+    probe.finish()
+    assert holders(sim, EARLIER) == []
+    assert probe.tokens() == target(request) and len(holders(sim, request)) >= 3
+
+
+def test_a_later_request_that_quotes_an_erased_one_goes_with_it():
+    sim, heal = erased_during_a_cut()
+    quote = wire.Blocks(wire.session_id("probe", EARLIER), 0, 1)
+    name = reply(sim, wire.Compose(1, LATER, 0, [quote, None])).all(wire.Admit)[0].session
+    sim.watch.erased.add(name)
+    heal()
+    sim.run_for(15)
+    assert sim.primary().node.copies[0].table.get(name) is None
+
+
+def test_an_erasure_of_no_known_age_wins():
+    sim, heal = erased_during_a_cut(dated=False)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    heal()
+    sim.run_for(15)
+    assert holders(sim, EARLIER) == holders(sim, LATER) == []
