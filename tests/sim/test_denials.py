@@ -56,6 +56,19 @@ def test_a_link_that_waits_in_the_lobby_while_its_name_is_revoked_is_not_let_in(
     assert (probe.reason, probe.heard) == (f"{wire.DENIED}the token has been revoked", [])
 
 
+def test_an_ask_whose_token_expires_while_it_waits_starts_no_reply(monkeypatch):
+    vetted, sim = [], running(2, for_s=3)
+    monkeypatch.setattr(sim.primary().node.resources.verifier, "vet", lambda request, done: vetted.append(done))
+    (probe := Probe(sim)).send(wire.Ask(1, LONG))
+    sim.run_for(0.2)
+    (link,) = sim.primary().node.cells[0].connections["probe"]
+    link.grant = link.grant._replace(expires=0)
+    for done in vetted:
+        done("", 0.0)
+    sim.run_for(0.5)
+    assert "expired" in probe.reason and not probe.all(wire.Admit)
+
+
 def behind_its_standbys(keeper_says):
     """The primary's keeper answers only when the test lets it, by calling what is returned."""
     sim = running(4, for_s=4)

@@ -249,6 +249,9 @@ class PhoneConnection:
         if self._link is not None:
             self._link.read(on)
 
+    def confirm(self) -> bool:
+        return self._listener.confirm(self)
+
     def deny(self, reason: str) -> None:
         self._listener.deny(self, reason)
 
@@ -298,7 +301,7 @@ class PhoneConnection:
             self.close("the first message must be hello")
 
     def _request(self, message: FromPhone, size: int) -> None:
-        if self.host is not None and (not isinstance(message, Ask) or self._listener.confirm(self)):
+        if self.host is not None and (not isinstance(message, Ask) or self.confirm()):
             if isinstance(message, Ask):
                 self.offer(self._listener.named)
             self.host.heard(self, message, size, self._listener.clock.time())

@@ -466,6 +466,8 @@ class SessionManager:
             anew = partial(self._open, connection, ask, request, objection, ended=session.left)
             self._resume(connection, resume, now, anew)
             return
+        if not connection.confirm():  # its token may have expired while the ask was waiting
+            return
         if objection == UNVETTED:
             self._send(connection, Refuse(ask.ticket, int(RETRY_S * 1000), objection))
             return
