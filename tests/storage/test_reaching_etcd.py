@@ -43,6 +43,7 @@ async def member(handle):
         (401, "etcdserver: invalid auth token", 2),
         (503, "etcdserver: no leader", 1),
         (429, "etcdserver: mvcc: database space exceeded", 1),
+        (429, "etcdserver: too many requests", 1),
     ],
 )
 @in_loop

@@ -35,6 +35,7 @@ CAUSES = {
     "authentication is not enabled": "it has authentication off: remove records.user",
     "permission denied": "records.user needs a role that can read and write every key under records.prefix",
     "database space exceeded": "it is over its quota: compact and defragment it, then disarm its alarm",
+    "too many requests": "it has more requests than it can take",
     "CommonName of client": "with authentication on, it takes only a records.tls.cert that has no common name",
     "remote error: tls": OWN_CLIENT,
     '"connection closed"': OWN_CLIENT,
