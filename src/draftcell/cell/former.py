@@ -66,6 +66,9 @@ class FormerCandidates:
             former = self._former.pop(cell)
             self._remember(self._known | {cell: [name for name in self._known[cell] if name not in former]})
 
+    def keep_again(self) -> None:
+        self._keep(self._known)
+
     def _remember(self, known: Candidates) -> None:
         if known != self._known:
             self._known = known

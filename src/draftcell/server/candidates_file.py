@@ -30,3 +30,9 @@ def former_candidates(folder: Path) -> FormerCandidates:
     except (OSError, ValueError, msgspec.DecodeError) as error:
         log.warning("cannot read %s (%s), so only the other servers remember former candidates", path, error)
     return FormerCandidates(keep=keep)
+
+
+def mend_candidates(folder: Path, former: FormerCandidates) -> None:
+    """Write the file again if it has been deleted. Any thread may call this."""
+    if not (folder / FILE_NAME).exists():
+        former.keep_again()

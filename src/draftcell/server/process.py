@@ -33,7 +33,7 @@ from draftcell.records.store import Store
 from draftcell.replication.context import logger
 from draftcell.server.admin import admin_app, admin_port
 from draftcell.server.adoption import Adoption
-from draftcell.server.candidates_file import former_candidates
+from draftcell.server.candidates_file import former_candidates, mend_candidates
 from draftcell.server.config import Config
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.crowding import follow_crowding
@@ -178,14 +178,20 @@ def start_node(
     security.networks.append(WebSocketNetwork(security.client_tls, headers, within_s=DIAL_WITHIN_S))
     network = Detour(security.networks[-1], detours)
     ports = clock, network, disk, erasures, records, verifier, security.credentials
-    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former_candidates(launch.data), worker, config.model)
+    former = former_candidates(launch.data)
+    node = Node(launch.name, new_start(), fleet, *ports, on_batch, former, worker, config.model)
     stack.callback(node.stop)
     stack.callback(clock.stop)
     node.host_concerns = HostChecks(security, store, config.server.host, disk)
     if disk.full:
         for copy in node.copies.values():
             copy.stall()
-    disk.keep_stamp = binding.keep_stamp
+
+    def keep_small_files() -> None:
+        binding.keep_stamp()
+        mend_candidates(launch.data, former)
+
+    disk.keep_stamp = keep_small_files
     disk.in_memory = lambda cell: node.copies[cell].remnant()
     stack.callback((keeping_up := KeepingUp(node, obey)).start().cancel)
 
