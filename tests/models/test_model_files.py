@@ -1,5 +1,6 @@
 """Whatever a model's files say is obeyed, or the model is refused at the start."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -16,6 +17,8 @@ from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_text
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.protocol.phone import Finish, Request
+from draftcell.server.preflight import check_model
+from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.models
 OPENER = 0  # the tiny model's <s>, a control token that ends nothing
@@ -294,3 +297,14 @@ def test_a_term_of_attention_that_is_not_applied_is_refused_by_name(runner, tmp_
     folder = save_tiny_model(tmp_path, family="GptOss", head_dim=16, num_local_experts=2, num_experts_per_tok=1)
     with pytest.raises(UserError, match="s_aux"):
         Bench(runner, folder)
+
+
+def test_weights_that_are_cut_short_or_missing_are_found_before_a_restart(tiny_model, tmp_path):
+    model = ModelSettings(name=str(folder := shutil.copytree(tiny_model, tmp_path / "model")))
+    asyncio.run(check_model(model))
+    (weights := folder / "model.safetensors").write_bytes(weights.read_bytes()[:-100])
+    with pytest.raises(UserError, match="cut short"):
+        asyncio.run(check_model(model))
+    weights.unlink()
+    with pytest.raises(UserError, match="weights are missing"):
+        asyncio.run(check_model(model))

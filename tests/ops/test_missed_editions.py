@@ -13,6 +13,10 @@ from identity import Signer, key_set, rider_settings
 from msgspec.structs import replace
 from real_fleet import first_tokens, real_fleet, until
 
+from draftcell.cli.apply import apply_file
+from draftcell.errors import UserError
+from draftcell.lab.cluster.certificates import write_secret
+from draftcell.net.credentials import Credentials
 from draftcell.protocol import phone as wire
 from draftcell.settings import ModelSettings, load_fleet, save_fleet
 
@@ -29,17 +33,22 @@ def apply(fleet, **changes):
     return fleet.run("apply", file=desk)
 
 
-def answer(fleet, name, token="rider", origin=None):
+def answer(fleet, name, token="rider", origin=None, relay=False):
     """What one link that asks for REQUEST gets from that server: "text", or why it was closed."""
 
     async def ask():
         url = fleet.settings.phone_url(fleet.settings.server(name))
         async with aiohttp.ClientSession() as http, http.ws_connect(url, origin=origin, ssl=fleet.tls or True) as link:
-            for message in (wire.Hello(wire.VERSION, 0, token), wire.Ask(1, REQUEST)):
+            for message in (
+                wire.Hello(wire.VERSION, 0, token),
+                wire.Alive(lost=True) if relay else wire.Ask(1, REQUEST),
+            ):
                 await link.send_bytes(wire.encode(message))
             while (heard := await link.receive()).type == aiohttp.WSMsgType.BINARY:
                 if isinstance(message := wire.to_phone.decode(heard.data), wire.Ack) and message.tokens:
                     return "text"
+                if isinstance(message, wire.Status) and message.relayed:
+                    await link.send_bytes(wire.encode(wire.Ask(1, REQUEST)))
             return heard.extra
 
     return asyncio.run(asyncio.wait_for(ask(), 40))
@@ -138,3 +147,46 @@ def test_no_edition_that_a_server_could_not_start_on_replaces_the_one_that_works
             fleet.start("c")
             fleet.opened()
             until(lambda: why in fleet.http("c", "/status")[1])  # noqa: B023
+
+
+def test_a_refused_secret_is_never_used_and_keeps_no_revocation_out_even_after_a_pause_or_by_a_relay(tmp_path):
+    with real_fleet(tmp_path, secure=True) as fleet:
+        assert apply(fleet).returncode == 0
+        write_secret(refused := tmp_path / "secret-2")
+        save_fleet(fleet.file, replace(fleet.settings, secret_file=str(refused)))
+        assert [fleet.http(name, "/reload", "POST")[0] for name in "abc"] == [409] * 3
+        (paused := fleet.servers["c"].process).send_signal(signal.SIGSTOP)
+        assert fleet.run("reload", "c", file=tmp_path / "desk.toml").returncode == 3
+        assert apply(fleet, revoked=("thief",)).returncode == 1
+        paused.send_signal(signal.SIGCONT)
+        fleet.settled("a")
+        for name, relay in [("a", False), ("b", True), ("c", True)]:
+            assert answer(fleet, name, fleet.credentials.issue("phone", name), relay=relay) == "text"
+            assert answer(fleet, name, fleet.credentials.issue("phone", "thief"), relay=relay) == REVOKED
+            assert "not signed" in answer(fleet, name, Credentials(str(refused)).issue("phone", name), relay=relay)
+
+
+def test_with_the_store_down_an_interrupted_revocation_can_be_run_again_and_too_many_names_are_refused(
+    tmp_path, monkeypatch
+):
+    async def interrupted(*_):
+        raise asyncio.CancelledError
+
+    with real_fleet(tmp_path, "ab") as fleet:
+        assert apply(fleet).returncode == 0
+        save_fleet(desk := tmp_path / "desk.toml", replace(load_fleet(desk), revoked=("rider",)))
+        with store_down(fleet):
+            monkeypatch.setattr("draftcell.cli.apply.reload_all", interrupted)
+            with pytest.raises(asyncio.CancelledError):
+                asyncio.run(apply_file(desk))
+            monkeypatch.setattr("draftcell.editions.shelf.MOST_BYTES", 100)
+            with pytest.raises(UserError, match="bytes in the record store"):
+                asyncio.run(apply_file(desk))
+            assert apply(fleet).returncode == 0
+            assert answer(fleet, "a") == REVOKED
+
+
+def test_the_list_of_candidates_is_written_again_with_the_rest_of_a_deleted_folder(tmp_path):
+    with real_fleet(tmp_path, "ab"):
+        (tmp_path / "b").rename(tmp_path / "gone")
+        until((tmp_path / "b" / "candidates.json").exists)

@@ -48,9 +48,8 @@ def test_large_settings_follow_a_rotation_and_the_retired_secret_opens_them_no_m
         for secrets in [("old",), ("old", "new"), ("new", "old"), ("new",)]:
             copy.use(with_secrets(tmp_path, *secrets))
             await copy.mend(edition)
-            for name in ("old", "new"):
-                found = await Shelf(store, with_secrets(tmp_path, name)).read()
-                assert (found.edition == edition) == (name in secrets)
+            for name, opens in [(secrets[0], True), ("old", "old" in secrets)]:
+                assert ((await Shelf(store, with_secrets(tmp_path, name)).read()).edition == edition) == opens
 
     on_a_store(tmp_path, script)
 

@@ -84,8 +84,8 @@ class Shelf:
         return Shelved(value, sealed, None)
 
     def holds(self, found: Shelved, edition: Edition) -> bool:
-        """Under each of these secrets."""
-        return found.edition == edition and found.sealed.copies.keys() >= self._keys.keys()
+        """Under the signing secret. If the others counted, servers would undo each other's ends of a rotation."""
+        return found.edition == edition and next(iter(self._keys)) in found.sealed.copies
 
     async def write(self, found: Shelved, edition: Edition, afresh: bool = False) -> bool:
         """False if the store has changed since.

@@ -43,13 +43,16 @@ class LaterEditions:
         self._saved: list[Edition] = []
         with suppress(OSError):  # the store and the other servers have them too
             self._saved = decoded(self._path.read_bytes(), list[Edition]) or []
-        self._known = self._saved
+        self._known, self._taken = self._saved, taken
         self._denying = asyncio.Lock()
         self.rebase(file, taken, None)
 
     def rebase(self, file: FleetFile, taken: Edition, in_force: Denials | None) -> None:
-        """The server has started or reloaded, with that edition and those denials."""
-        known, self._known = self._known, []
+        """The server has started or reloaded, with that edition and those denials.
+
+        A new edition ends the rivals of the last, or nothing could undo one that the store has lost since.
+        """
+        known, self._known = [each for each in self._known if each.follows(taken) or taken.id == self._taken.id], []
         self._file, self._taken, self._in_force = file, taken, in_force
         for edition in known:
             with suppress(UserError):

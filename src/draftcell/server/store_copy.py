@@ -1,5 +1,6 @@
 """A server's dealings with the record store's copy of the settings."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from draftcell.editions.edition import Edition
@@ -9,6 +10,8 @@ from draftcell.records.lineage import Lineage, decoded, read_stamp
 from draftcell.records.store import EDITION, LINEAGE, Store, StoreError
 from draftcell.replication.context import logger
 from draftcell.settings import OwnSettings
+
+MOST_TRIES = 3  # servers reload together, so their writes collide
 
 
 class StoreCopy:
@@ -34,34 +37,45 @@ class StoreCopy:
         return found
 
     async def mend(self, ours: Edition) -> Edition | None:
-        """Put that edition back, if the store has lost it or lacks a secret. Returns any other that is news."""
+        """Put that edition back, if the store has lost it or lacks a secret. Returns the store's, if it may be news."""
         try:
-            if (seen := (await self._store.mark(EDITION), ours.id)) == self._seen:
-                return None
-            found, problem = await self.read(ours), ""
-            afresh = not self._retired.isdisjoint(found.sealed.copies)
-            if found.sealed.id in ("", ours.id, *ours.past):
-                if ours.id and (afresh or not self._shelf.holds(found, ours)):
-                    await self._check_fleet()
-                    if not await self._shelf.write(found, ours, afresh):  # another server came first
-                        return await self.mend(ours)
-                    if found.sealed.id != ours.id:
-                        lost = f"the record store had lost edition {ours.id}"
-                        logger.warning("%s: %s, and has it again", self._name, lost)
-            elif not found.edition:
-                problem = f"its secret does not open edition {found.sealed.id}"
-            elif not found.edition.follows(ours):
-                problem = f"edition {found.edition.id} was made with no knowledge of {ours.id}, which this server keeps"
+            for _ in range(MOST_TRIES):
+                if (seen := (await self._store.mark(EDITION), ours.id)) == self._seen:
+                    return None
+                if await self._put_back(found := await self.read(ours), ours):
+                    self._seen, self.problem, self._retired, self.resealing = seen, _problem(found, ours), set(), False
+                    return found.edition
         except StoreError:
-            return None
+            pass  # the next look tries again, and the store's failure is a concern of its own
         except UserError as error:
             self.problem = f"it cannot put edition {ours.id} in the record store: {error}"
-            return None
-        self._seen, self.problem = seen, problem and f"{problem}; run `draftcell apply`"
-        self._retired, self.resealing = set(), False
-        return found.edition
+        return None
+
+    async def _put_back(self, found: Shelved, ours: Edition) -> bool:
+        """False if another server may have come first."""
+        afresh = not self._retired.isdisjoint(found.sealed.copies)
+        if not ours.id or _is_other(found, ours) or (self._shelf.holds(found, ours) and not afresh):
+            return True
+        await self._check_fleet()
+        with suppress(StoreError):
+            if await self._shelf.write(found, ours, afresh):
+                if found.sealed.id != ours.id:
+                    logger.warning("%s: the record store had lost edition %s, and has it again", self._name, ours.id)
+                return True
+        return False
 
     async def _check_fleet(self) -> None:
         lineage, stamp = decoded(await self._store.read(LINEAGE), Lineage), read_stamp(self._folder)
         if lineage is None or stamp is None or stamp.lineage.fleet not in (lineage.fleet, lineage.replaces):
             raise StoreError("it does not hold this data folder's fleet")
+
+
+def _is_other(found: Shelved, ours: Edition) -> bool:
+    return found.sealed.id not in ("", ours.id, *ours.past)
+
+
+def _problem(found: Shelved, ours: Edition) -> str:
+    if not _is_other(found, ours) or (found.edition and found.edition.follows(ours)):
+        return ""
+    rival = f"edition {found.sealed.id} was made with no knowledge of {ours.id}, which this server keeps"
+    return f"{rival if found.edition else f'its secret does not open edition {found.sealed.id}'}; run `draftcell apply`"
