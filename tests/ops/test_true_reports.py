@@ -5,13 +5,14 @@ import signal
 from contextlib import AbstractAsyncContextManager
 
 import pytest
+from msgspec.structs import replace
 from ops.test_restart import ring
 from real_fleet import real_fleet
 
 from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminError
 from draftcell.admin.groups import needed
-from draftcell.cli import recover, status, upgrade
+from draftcell.cli import drain, recover, restart, status, upgrade
 from draftcell.errors import UserError
 from draftcell.lab.cluster import local_cell
 from draftcell.lab.scenario.spec import load_scenario
@@ -108,3 +109,36 @@ def test_status_is_not_clean_while_a_server_that_answers_lacks_its_copy(monkeypa
     with pytest.raises(SystemExit) as exited:
         status.status(without=without)
     assert exited.value.code == code
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("why", ["nobody is left", "a new secret"])
+def test_a_restart_does_not_go_on_with_one_that_is_out_of_date(tmp_path, monkeypatch, why):
+    async def interrupted(roll, going, next_up=()):
+        await until_whole(roll, going, next_up)
+        if ("c" if why == "nobody is left" else "a") in going:
+            raise InterruptedError
+
+    until_whole = restart.Roll._until_whole
+    with real_fleet(tmp_path, secure=True) as fleet:
+        monkeypatch.setattr(restart.Roll, "_until_whole", interrupted)
+        with pytest.raises(InterruptedError):
+            restart.restart(fleet=fleet.file)
+        if why == "a new secret":
+            (other := tmp_path / "other").write_text("another secret, of the length that one needs")
+            fleet.write(replace(fleet.settings, other_secret_files=(str(other),)))
+            assert fleet.run("reload").returncode == 0
+        before = starts(fleet)
+        assert fleet.run("restart", within_s=300).returncode == 0 and set(before).isdisjoint(starts(fleet))
+
+
+def test_a_drain_is_undone_if_another_began_while_it_looked(monkeypatch):
+    async def call(method, server, path):
+        calls.append(method)
+        return ServerStatus("s1", 1, True, "", [])
+
+    calls, up = [], says("s0", "primary") | says("s2", "standby")
+    Scripted(monkeypatch, drain, up, up | {"s2": replace(up["s2"], draining=True)}).call = call
+    with pytest.raises(SystemExit) as exited:
+        drain.drain("s1")
+    assert (exited.value.code, calls) == (1, ["POST", "DELETE"])

@@ -53,13 +53,26 @@ async def _needed(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> s
     return needed(fleet, answering(answers)).get(server.name, "")
 
 
+async def _begin(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> str:
+    """Why not, if it may not drain. It looks again afterwards, so that of two drains at once, one sees the other."""
+    if not (why := await _needed(admin, fleet, server)):
+        await admin.call("POST", server, "/drain")
+        if why := await _needed(admin, fleet, server):
+            await admin.call("DELETE", server, "/drain")
+    return why
+
+
 async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, erase: bool, timeout_s: float) -> int:
     began = time.monotonic()
     async with AdminClient(fleet) as admin:
-        if not undo and (why := await _needed(admin, fleet, server)):
+        if undo:
+            await admin.call("DELETE", server, "/drain")
+            print(f"{server.name} takes work again")
+            return 0
+        if why := await _begin(admin, fleet, server):
             print(f"{server.name} was not drained: {why}", file=sys.stderr)
             return 1
-        status = await admin.call("DELETE" if undo else "POST", server, "/drain")
+        status = await admin.status(server)
         while status.draining:
             waited_s = time.monotonic() - began
             held = ", ".join(f"cell {cell.cell} ({cell.role})" for cell in status.cells if cell.role != "spare")
@@ -78,8 +91,5 @@ async def _drain(fleet: Fleet, server: ServerSettings, undo: bool, erase: bool, 
                 return 1
             await asyncio.sleep(LOOK_EVERY_S)
             status = await admin.status(server)
-    if not undo:
-        print(f"{server.name} is no longer draining: it restarted, or someone undid the drain", file=sys.stderr)
-        return 1
-    print(f"{server.name} takes work again")
-    return 0
+    print(f"{server.name} is no longer draining: it restarted, or someone undid the drain", file=sys.stderr)
+    return 1

@@ -3,6 +3,7 @@
 import asyncio
 import sys
 import time
+import zlib
 from collections.abc import Collection, Iterator
 
 import msgspec
@@ -15,6 +16,7 @@ from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, 
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
+from draftcell.net.credentials import Credentials
 from draftcell.records.client import opened
 from draftcell.records.lineage import decoded
 from draftcell.records.store import RESTART, Store, StoreError
@@ -36,6 +38,7 @@ class Progress(msgspec.Struct):
     going: dict[str, int] = {}  # the group that may be on its way
     run: int = 0  # rises with each command, so that the one before finds its next swap refused
     of_all: bool = False  # no servers were named, so a later run with none may go on with it
+    secrets: int = 0  # their checksum. A server that restarted before a rotation may have links of the old one.
 
 
 class StoppedError(Exception):
@@ -143,10 +146,14 @@ class Roll:
         going = {name: start for name, start in last.going.items() if name in self._cells and name not in self._without}
         starts = {name: status.start for name, status in self._up.items() if name in (chosen or self._up)}
         starts = going | starts  # their orders may yet arrive, whoever is chosen now
-        if afresh or chosen or not last.of_all or last.edition != self._fleet.edition:
-            return Progress(by_whom(), self._fleet.edition, starts, going, last.run + 1, not chosen)
+        fleet = self._fleet
+        secrets = zlib.crc32(b"".join(Credentials(fleet.secret_file, fleet.other_secret_files).derived()))
+        fresh = Progress(by_whom(), fleet.edition, starts, going, last.run + 1, not chosen, secrets)
+        unfinished = last.of_all and any(self._start(name) in (start, None) for name, start in last.starts.items())
+        if afresh or chosen or not unfinished or (last.edition, last.secrets) != (fresh.edition, fresh.secrets):
+            return fresh
         self._say(f"going on with the restart that was begun {last.begun}")
-        return Progress(last.begun, last.edition, starts | last.starts, going, last.run + 1, of_all=True)
+        return msgspec.structs.replace(fresh, begun=last.begun, starts=starts | last.starts)
 
     def _left(self) -> list[str]:
         return [name for name in self._unchanged() if name not in self._needed]
