@@ -14,7 +14,7 @@ Files are set aside unread, and only a new erasure deleted them.
 
 ## The fix
 
-A server that knows of any erasure deletes what is set aside at its next sweep, within 5 s.
+A server that knows of any erasure deletes such files at its next sweep, within 5 s.
 
 ## An option that lost
 

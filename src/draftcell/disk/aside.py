@@ -8,9 +8,11 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from draftcell.disk.files import sync
+from draftcell.disk.files import look, sync
+from draftcell.disk.layout import ERASURES
 
 PREFIX = "corrupt-"
+UNREAD = f"{PREFIX}unread"  # see `disk.unread`
 
 
 def set_aside(folder: Path, files: Iterable[Path], kind: str) -> Path:
@@ -35,13 +37,17 @@ def scratch(folder: Path, purpose: str) -> Iterator[Path]:
 
 
 def delete_set_aside(folder: Path, older_than_s: float) -> None:
-    """Each of a server's workers does this after it has set its own files aside, so another may get there first."""
+    """Each of a server's workers does this after it has set its own files aside, so another may get there first.
+
+    Files from elsewhere may hold text that was erased before they came, so after any erasure they are not kept.
+    """
+    erased = (erasures := look(folder / ERASURES)) is not None and erasures.st_size > 0
     for aside in folder.glob(f"{PREFIX}*"):
         while os.path.lexists(aside):
             with suppress(FileNotFoundError):
                 if (age_s := time.time() - aside.lstat().st_mtime) < 0:  # the date has been put back, so count from now
                     os.utime(aside, follow_symlinks=False)
-                if max(age_s, 0) < older_than_s:
+                if max(age_s, 0) < older_than_s and (aside.name == UNREAD or not erased):
                     break
                 delete(aside)
 

@@ -9,6 +9,7 @@ import logging
 import marshal
 import os
 import re
+import secrets
 import struct
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -18,13 +19,14 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from draftcell.disk import frames, index
+from draftcell.disk import frames, index, unread
 from draftcell.disk.aside import set_aside
 from draftcell.disk.files import leads_to, look, sync
 from draftcell.disk.log import MANIFEST, Log
 from draftcell.disk.open_file import STEP_BYTES, OpenFile, new_file, sync_folder
 from draftcell.disk.segment import Extent, Segment, drop_repeats
 from draftcell.disk.writer_process import Version, leave_note
+from draftcell.errors import UserError
 from draftcell.ports import ArchiveChange, Compaction, Stored
 from draftcell.protocol.peer import Piece, encode
 from draftcell.sessions.lines import line_of, second_of, stamp_of
@@ -39,11 +41,13 @@ FULL_SEGMENT_BYTES = 1 << 30
 CHECKED_AT_START_BYTES = 24 << 20  # the rest is checked while the server runs
 FRAME_COST_BYTES = 1000  # checking one takes as long as checking this much more text
 NO_CHANGE = ArchiveChange([], [], {}, 1)
+ANY_LIFE = "?"  # of a folder that has lost every manifest
 
 
 class Manifest(Struct, array_like=True):
     logs: dict[str, int] = {}  # and how long each was before this write
     segments: dict[str, Extent] = {}
+    life: str = ""  # drawn when the folder was empty
 
 
 class CellFiles:
@@ -54,6 +58,9 @@ class CellFiles:
         self.segments: list[Segment] = []  # replaced, and never changed in place
         self.lost = ""  # what the start found
         self.untidy = False  # the next write must have a manifest, and delete what that leaves out
+        self._life = secrets.token_hex(4)
+        self._unread: list[OpenFile] = []  # by the start, and not yet kept
+        self._readable: list[Path] = []  # of those that are kept
         self._logs: list[Log] = []
         self._damaged_log: Log | None = None
         self._note = str(path / NOTE_NAME)
@@ -66,24 +73,34 @@ class CellFiles:
     def damage(self) -> str:
         """What has been found since the start."""
         hit = self._damaged_log or next((segment for segment in self.segments if segment.damaged), None)
-        return f"{hit.file.path} is damaged" if hit else ""
+        return (
+            f"{hit.file.path} is damaged" if hit else next((f"{path} can be read again" for path in self._readable), "")
+        )
 
     def open(self, check_all: bool = False) -> Stored:
-        """Load all that is sound. It writes nothing.
+        """Load all that is sound. It writes only what an earlier start could not read.
 
         Another cell's epochs, lines and ranks mean nothing here, so its files are left to be set aside as strangers.
         """
+        taken_back = unread.take_back(self.path)
         paths = sorted(path for path in self._listed() if f".{self.path.name}" in path.suffixes)
         self._logs = sorted((Log(OpenFile(p)) for p in paths if LOG.fullmatch(p.stem)), key=lambda log: log.number)
         self.segments = [Segment(OpenFile(path)) for path in paths if SEGMENT.fullmatch(path.stem)]
-        read = {log: log.read() for log in self._logs}
-        manifests = [body for bodies, _ in read.values() for body in bodies if body.startswith(MANIFEST)]
-        manifest = msgspec.msgpack.decode(manifests[-1][1:], type=Manifest) if manifests else Manifest()
-        if sound_logs := self._judge_logs(manifest, {log: at for log, (_, at) in read.items() if at is not None}):
+        read, found = {log: log.read() for log in self._logs}, self._parts()
+        lasts = {log: body for log, (bodies, _) in read.items() for body in bodies if body.startswith(MANIFEST)}
+        manifests = [msgspec.msgpack.decode(body[1:], type=Manifest) for body in lasts.values()]
+        manifest = self._latest(manifests) if manifests else Manifest(life=ANY_LIFE if paths else self._life)
+        self._life = manifest.life
+        sound_logs = self._judge_logs(manifest, {log: at for log, (_, at) in read.items() if at is not None})
+        if taken_back:
+            manifest, sound_logs = Manifest(), False
+        if sound_logs:
             self._logs = [log for log in self._logs if log.file.path.name in manifest.logs]
             self.segments = [segment for segment in self.segments if segment.file.path.name in manifest.segments]
         self._load_segments(manifest, sound_logs, check_all)
         self._leftovers, self.untidy = sorted(set(paths) - {file.path for file in self._files()}), True
+        self._leftovers += taken_back
+        self._unread = [part.file for part in found if part.file.unread]
         entries = [body[1:] for log in self._logs for body in read[log][0] if not body.startswith(MANIFEST)]
         return Stored(entries, sound_logs and not self.lost)
 
@@ -102,14 +119,23 @@ class CellFiles:
         self.untidy = True
         if not self._logs:
             self._make_folder()
-        if not self._logs or (compaction and compaction.rotate and self._logs[-1].end):
+        if (
+            not self._logs
+            or self._logs[-1].file in self._unread
+            or (compaction and compaction.rotate and self._logs[-1].end)
+        ):
             number = self._logs[-1].number + 1 if self._logs else 0
             self._logs = [*self._logs, Log(new_file(self.path, f"log-{number}"))]
+        while self._unread:
+            with suppress(FileNotFoundError):
+                unread.keep(self._unread[-1])
+            self._unread.pop()
         kept = self._write_segments(compaction.archive if compaction else NO_CHANGE)
         logs = self._logs[-1:] if compaction and compaction.trim else self._logs
         sync_folder(self.path)
         extents = {segment.file.path.name: extent for segment, (_, extent) in kept.items()}
-        self._append(logs[-1].sealed(entries, encode(Manifest({log.file.path.name: log.end for log in logs}, extents))))
+        manifest = Manifest({log.file.path.name: log.end for log in logs}, extents, self._life)
+        self._append(logs[-1].sealed(entries, encode(manifest)))
         before = self._files()
         for segment in self.segments:
             segment.rows, segment.extent = kept.get(segment) or (index.as_array([]), Extent())
@@ -182,12 +208,20 @@ class CellFiles:
             sync(self.path / NOTE_NAME)
         for log in self._logs:  # a file's time cannot show a change that was made at the same moment as ours
             self._check_log(log)
+        self._readable = [path for path in unread.readable(self.path) if path not in self._leftovers and path.exists()]
 
     def distrust_indexes(self) -> None:
         """Make the next start read the damaged segments whole. This needs no room."""
         for segment in self.segments:
             for file in segment.files[1:] * segment.damaged:
                 file.path.unlink(missing_ok=True)
+
+    def _latest(self, manifests: list[Manifest]) -> Manifest:
+        """The logs of two folders have no order, so either one's last manifest would delete the other's text."""
+        if len(lives := {each.life: each for each in manifests if each.life != ANY_LIFE}) > 1:
+            sides = "; the other has ".join(", ".join([*each.logs, *each.segments]) for each in lives.values())
+            raise UserError(f"{self.path} has the files of two data folders, so move one's away. One has {sides}")
+        return manifests[-1]
 
     def _judge_logs(self, manifest: Manifest, skipped: dict[Log, int]) -> bool:
         """True if no frame is skipped or missing."""
@@ -217,7 +251,10 @@ class CellFiles:
             if (left_bytes := left_bytes - cost_bytes) < 0 and not (suspect or self.damage):
                 break
         for segment in self.segments:
-            if segment.damaged:
+            if segment.file.unread:  # nothing may be added where the original has bytes
+                segment.rebuild(max(segment.extent.size, segment.file.size))
+                trusted = False
+            elif segment.damaged:
                 segment.rebuild(segment.extent.size)
         if name := self._short_segment(manifest):
             self.lost = self.lost or f"{self.path / name} is damaged or missing"

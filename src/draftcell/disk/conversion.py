@@ -25,15 +25,27 @@ from draftcell.sessions.erasures import unpack
 
 log = logging.getLogger(__name__)
 
+CONVERTING = "converting"  # an empty file, while the old files are still those that were converted
+
 
 def convert(folder: Path, retention_s: int, engine: int = NOBODY) -> None:
     """`engine` is the one that made its sessions."""
     layout.refuse_later_formats(folder)
-    if not layout.old_files(folder):
+    under_way = folder / CONVERTING
+    if not (old := layout.old_files(folder)):
+        if under_way.exists():
+            under_way.unlink()
         return
-    if not layout.is_converted(folder):
+    if layout.is_converted(folder):
+        if not under_way.exists() and any(map(_may_hold_text, old)):
+            raise UserError(
+                f"{folder} has the files of two data folders, so move one's away. One has {layout.MARKER} and cell-*; "
+                f"the other has {layout.SQLITE}* and sessions-*"
+            )
+    else:
         log.info("%s: upgrading the data folder to format %d", folder, layout.FORMAT)
         try:
+            under_way.touch(0o600)
             intact = _rewrite(folder, retention_s, engine)
         except (OSError, sqlite3.Error) as error:
             _delete_drafts(folder)
@@ -48,6 +60,11 @@ def convert(folder: Path, retention_s: int, engine: int = NOBODY) -> None:
     for path in layout.old_files(folder):
         path.unlink()
     sync(folder)
+    under_way.unlink(missing_ok=True)
+
+
+def _may_hold_text(path: Path) -> bool:
+    return path.match("sessions-*") or (path.match(layout.SQLITE) and path.stat().st_size > layout.NOTICE_BYTES)
 
 
 def _rewrite(folder: Path, retention_s: int, engine: int) -> bool:

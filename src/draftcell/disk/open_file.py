@@ -32,6 +32,7 @@ class OpenFile:
         weakref.finalize(self, _close, self.descriptor)
         _keep_spares()
         self.path = path
+        self.unread = False  # the disk has failed to read a part of it
         self.salt = crc32(path.name.encode())
         self.seen = version(os.fstat(self.descriptor))  # as this server left it
 
@@ -56,6 +57,7 @@ class OpenFile:
             if error.errno != errno.EIO:
                 raise
         if (first := place // BLOCK_BYTES) >= (last := (place + size - 1) // BLOCK_BYTES):
+            self.unread = True
             return bytes(size)
         middle = (first + last + 1) // 2 * BLOCK_BYTES
         return self.read(place, middle - place) + self.read(middle, place + size - middle)

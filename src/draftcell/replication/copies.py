@@ -36,8 +36,7 @@ class Copies(dict[int, SessionLog]):
             self._sweep(0, self._purges_asked)
         elif now >= self._sweep_at:
             self._sweep_at = now + AUDIT_S
-            unread_s = 0 if self._erasures else retention_s  # files that were set aside may hold erased text
-            self._sweep(unread_s, self.purges_done)
+            self._sweep(retention_s, self.purges_done)
 
     def purge(self) -> int:
         """No file has a trace of what was erased or discarded so far, once `purges_done` reaches the result."""

@@ -1,0 +1,76 @@
+"""A start deletes no text that it has not read, whether the files are another folder's or the disk has failed."""
+
+import asyncio
+import errno
+import os
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from folders import by_id, fill, opened, piece, started, swept, synced, take
+from real_fleet import contents
+
+from draftcell.errors import UserError
+
+PIECES = [piece(number, touched=number) for number in range(30)]
+
+
+def assert_refused_and_unchanged(path):
+    before = contents(path)
+    with pytest.raises(UserError, match="files of two data folders"):
+        started(path)
+    assert contents(path) == before
+
+
+def test_a_folder_that_is_copied_over_another_is_refused(tmp_path):
+    fill(tmp_path / "old", PIECES)
+    fill(tmp_path / "new", [piece(99)])
+    assert_refused_and_unchanged(shutil.copytree(tmp_path / "old", tmp_path / "new", dirs_exist_ok=True))
+
+
+def test_an_old_releases_files_are_not_taken_for_leftovers_once_their_conversion_is_over(tmp_path):
+    for check in started, assert_refused_and_unchanged:
+        with tarfile.open(Path(__file__).parents[1] / "released" / "format2.tar.gz") as archive:
+            archive.extractall(tmp_path, filter="data")
+        check(tmp_path / "a")
+
+
+def fail_reads(monkeypatch, path, kind):
+    inodes, read = {file.stat().st_ino for file in path.glob(f"cell-0/{kind}*")}, os.pread
+
+    def failing(descriptor, size, place):
+        if os.fstat(descriptor).st_ino in inodes:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(descriptor, size, place)
+
+    monkeypatch.setattr(os, "pread", failing)
+
+
+@pytest.mark.parametrize("kind", ["sessions", "log", ""])
+def test_text_comes_back_when_read_errors_end(tmp_path, monkeypatch, kind):
+    async def save():
+        async with opened(tmp_path) as (_, copy):
+            take(copy, *PIECES)
+            copy.erase([])  # which moves them to a segment
+            await synced(copy)
+            take(copy, running)
+
+    async def run_on():
+        restarted = asyncio.Event()
+        async with opened(tmp_path, restart=restarted.set) as (folder, copy):
+            assert len(copy.table) <= len(PIECES)
+            take(copy, later)
+            await synced(copy)
+            await swept(folder)
+            monkeypatch.undo()
+            folder.sweep(3600, lambda: None)
+            await asyncio.wait_for(restarted.wait(), 30)
+
+    running, later = piece(50, stop=5, touched=30), piece(51, touched=31)
+    asyncio.run(save())
+    fail_reads(monkeypatch, tmp_path, kind)
+    asyncio.run(run_on())
+    for _ in range(2):
+        assert started(tmp_path)[:2] == (by_id(PIECES, [running, later]), False)
+    assert not list(tmp_path.glob("corrupt-*/*"))
