@@ -16,7 +16,8 @@ async def call_board(admin: AdminClient, fleet: Fleet, cell: int, body: bytes | 
 
     async def call(server: ServerSettings, method: str, within_s: float) -> tuple[ServerSettings, bytes]:
         sent = body if method == "PUT" else None
-        async with admin.request(method, server, f"/cells/{cell}/notice?here", within_s, sent) as response:
+        path = f"/cells/{cell}/notice?here{'&publishing' * (body is not None)}"
+        async with admin.request(method, server, path, within_s, sent) as response:
             return server, await response.read()
 
     servers = filter(None, map(fleet.server, fleet.candidates(settings)))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
@@ -31,6 +31,7 @@ from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory
 from draftcell.gateway.stations import Model, Stations
+from draftcell.models.notices import Notice
 from draftcell.models.text import Text
 from draftcell.net.callers import callers
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
@@ -198,8 +199,8 @@ class Gateway:
             reader = self._readers[len(data) > SHORT_BODY_BYTES]
             read = partial(self._read, http, kind, data)
             asked = await loop.run_in_executor(reader, read, None)
-            while isinstance(asked, Pool):
-                asked = await loop.run_in_executor(reader, read, await asked.run("", _shared))
+            while not isinstance(asked, Asked):
+                asked = await loop.run_in_executor(reader, read, await asked())
             await asked.conversation.confirm(asked.conversation.phones)
             pool, request = self._tiers[asked.body.tier], asked.request
             return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
@@ -215,8 +216,10 @@ class Gateway:
             self._under_way.remove(answered)
             answered.set_result(None)
 
-    def _read(self, http: web.Request, kind: Kind, data: bytes, shared: Shared | None) -> Asked | Pool:
-        """It can take seconds, so it must not run on the loop. It gives a pool if it needs that one's shared texts."""
+    def _read(
+        self, http: web.Request, kind: Kind, data: bytes, shared: Shared | None
+    ) -> Asked | Callable[[], Awaitable[Shared]]:
+        """It can take seconds, so it must not run on the loop. If it needs shared texts, it says how to get them."""
         shape: Callable[[Source], Answer] = Completion
         _, text, most = model = self._model
         usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory, self._access.circle(http, ""))
@@ -226,7 +229,7 @@ class Gateway:
             if body.tier not in self._tiers:
                 raise bad_field("service_tier", NO_STAFF)
             if shared is None and (body.prefix or body.notice):
-                return self._tiers[body.tier]
+                return partial(self._tiers[body.tier].run, "", partial(_shared, with_notice=body.notice))
             if isinstance(body, ResponseBody):
                 history = body.history(conversation)
                 shape, usual = partial(Response, body, history, conversation), RESPONSE_TOKENS
@@ -290,8 +293,9 @@ class Gateway:
                 answer.keep()
 
 
-async def _shared(client: Client) -> Shared:
-    return Shared(await client.prefixes(), await client.notice(text=True))
+async def _shared(client: Client, with_notice: bool = True) -> Shared:
+    """A cell in doubt may hold its notice back, so only a request that uses it waits for it."""
+    return Shared(await client.prefixes(), await client.notice(text=True) if with_notice else Notice())
 
 
 def _api_error(http: web.Request, error: ApiError | ClientError | web.HTTPClientError) -> ApiError:

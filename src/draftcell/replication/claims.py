@@ -19,7 +19,7 @@ from dataclasses import replace as replace_fields
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Record, Waits, Witness
+from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Rank, Record, Waits, Witness
 from draftcell.replication.holders import holders
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import behind_s
@@ -331,6 +331,14 @@ def _following(poll: Poll, last: Record, new: Record) -> Record:
     return replace(new, found=last.found, open_lines=poll.open_lines, candidates=asked, former=former)
 
 
+def _latest_notice(poll: Poll, claimed: Record, in_doubt: bool) -> Rank:
+    """An emptied disk may have shared any notice with the missing server, and so may each of a new cell's."""
+    empty = {member.name for member, each in poll.answers.items() if not (each.whole or each.damaged)}
+    emptied = poll.record is None or not empty.isdisjoint(poll.record.holders)
+    known = (record.notice for record in (poll.record, poll.stored) if record)
+    return max([(claimed.term, 0) if in_doubt and emptied else (0, 0), *known])
+
+
 def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()) -> Claim:
     """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
     names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
@@ -341,6 +349,7 @@ def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], mis
     unmerged = missing or record.unmerged
     claimed = replace(record, epoch=epoch, version=record.version + 1, primary=poll.me, unmerged=unmerged)
     claimed = replace(claimed, retention=max(each.retention for each in (record, *poll.records)))
+    claimed = replace(claimed, notice=_latest_notice(poll, claimed, bool(missing)))
     lines = tuple(witness.lines for witness in poll.answers.values())
     waits = tuple(witness.waits for witness in poll.answers.values())
     return Claim(claimed, reason, absent, poll.request, without, poll.former, lines=lines, waits=waits)

@@ -24,6 +24,7 @@ from draftcell.replication.holders import Former
 from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
+from draftcell.replication.notice import NoticeRank
 from draftcell.replication.site import Site
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
@@ -75,6 +76,7 @@ class Primary:
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self.ageing = Ageing(context, self)
         self.doubt = Doubt(context, self, record)
+        self.notice = NoticeRank(self.table, self.membership, self.doubt)
         self.site = Site(context, self)
         self.released = 0  # the last write that was
         self._context = context
@@ -435,7 +437,7 @@ class Primary:
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
         still_open = lines.still_open(self.table.lines)
         wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found, open_lines=still_open)
-        wanted = wanted and self.former.named_in(wanted, membership.record)
+        wanted = wanted and self.former.named_in(replace(wanted, notice=self.notice.latest), membership.record)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
         membership.steer(now, wanted if may_swap else None, again=doubted)

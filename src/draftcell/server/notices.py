@@ -16,6 +16,7 @@ from draftcell.net.credentials import Credentials
 
 LOOK_EVERY_S = 0.1
 UNSAVED = "the cell has changed servers or stalled, so the notice may or may not be in place; send it again"
+DOUBTED = "a server that may have a later notice is away; start it, or publish the notice again"
 
 
 async def notice(node: Node, credentials: Credentials, request: web.Request) -> web.Response:
@@ -27,6 +28,8 @@ async def notice(node: Node, credentials: Credentials, request: web.Request) -> 
         if (board := node.board(cell)) is not None:
             if saved is not None:
                 await _publish(board, saved)
+            elif board.doubted and "publishing" not in request.query:
+                raise AdminError(DOUBTED)
             answer = msgspec.json.encode(msgspec.structs.replace(board.current, version=board.version))
         elif "here" in request.query:
             raise AdminError(f"it is not serving cell {cell}")

@@ -149,7 +149,7 @@ class Table:
         marks, pieces = lines.marks_of(lines.news(self.lines, theirs)), []
         rising = marks.items() - self.marks.items()
         for wait, second in waits.standing(waits.living(self.waits, marks) if rising else {}).items():
-            session = self.get(wait.session)
+            session = self._awaited(wait.session)
             if session is None or not lines.expired(session.touched, marks):
                 continue
             if lines.expired(session.touched, waits.gone_before(self.waits, wait)):
@@ -273,6 +273,11 @@ class Table:
             if session.archived != session.version:
                 self.sessions[session.id] = session
         return list(self.sessions.values())
+
+    def _awaited(self, name: bytes) -> Session | None:
+        if name != waits.LATEST_NOTICE:
+            return self.get(name)
+        return max(self.owned_by({owner(OPERATOR)}), key=lambda session: session.rank, default=None)
 
     def _referred_to(self) -> Iterable[Session]:
         return (dict(self._lent.items()) | self.sessions).values()

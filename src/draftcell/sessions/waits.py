@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from draftcell.protocol.peer import Wait, Waits
 from draftcell.sessions.lines import Marks, draw
 
+LATEST_NOTICE = b"notice"  # in the place of a session's id: whichever is that in each copy
+
 
 def begun(waits: Waits, wait: Wait, marks: Marks) -> tuple[Wait, Wait]:
     """The entries to save: that wait, and the marks at which its session's first standing one began."""

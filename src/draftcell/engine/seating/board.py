@@ -2,7 +2,8 @@
 
 Each version is saved as a finished session of no phone, whose prompt is the notice and whose id is its hash. So it is
 replicated, merged and expired as any other. The current one is that of the highest rank, and never expires, since the
-primary keeps touching it. Phones hear of it once it is saved and prefilled.
+primary keeps touching it. Phones hear of it once it is saved and prefilled. They wait while a missing server may have a
+later one (`replication.notice`).
 """
 
 from collections.abc import Callable
@@ -17,21 +18,24 @@ from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
 from draftcell.models import notices
 from draftcell.models.notices import Notice
 from draftcell.models.tools import tool_grammar
+from draftcell.protocol import peer
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.peer import OPERATOR, Head, Piece
-from draftcell.protocol.phone import Decoding, Finish, Posted, Request, encode
+from draftcell.protocol.phone import SESSION_ID_BYTES, Decoding, Finish, Posted, Request, encode
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.lines import line_of
 from draftcell.sessions.session import Session
 
 FRESH_PART = 1 / 3  # of the retention
 BROUGHT_S = 1.0  # for which another cell's notice is kept. That cell counts only a fetch as a use.
+AWAITED = "0" * 2 * SESSION_ID_BYTES  # a version that no phone has, and that is never posted
 
 
 class Arrival(NamedTuple):
     """A version that is saved, and is being prefilled."""
 
     notice: Notice
+    rank: peer.Rank
     done: Callable[[str], object]
     until: float
     requests: list[Request]
@@ -52,6 +56,7 @@ class Board:
         self._ahead = scheduler.placement.prefill.ahead
         self._now = 0.0  # at the last tick
         self._latest: Session | None = None
+        self._current_rank: peer.Rank = 0, 0
         self._stale = True  # another copy may have brought versions
         self._saving = 0  # versions that are in the table, and not yet on the disks
         self._arrivals: list[Arrival] = []
@@ -59,7 +64,13 @@ class Board:
     @property
     def version(self) -> str:
         """For phones. It names this cell too, so that the next one can fetch the text."""
-        return self.current.version and f"{self.current.version}{self._cell:08x}"
+        version = AWAITED if self.doubted else self.current.version
+        return version and f"{version}{self._cell:08x}"
+
+    @property
+    def doubted(self) -> bool:
+        """Nobody may be given `current`, until the doubt ends or another is published."""
+        return self._scheduler.primary.notice.doubts(self._current_rank)
 
     def publish(self, saved: str, done: Callable[[str], object]) -> None:
         """`done` gets the model's objection, or nothing once phones are being told. A lost primary never calls it."""
@@ -95,12 +106,15 @@ class Board:
             self._load()
         if self._latest is not None:
             self._keep(self._latest)
+        recorded = self._scheduler.primary.notice
+        recorded.saved(self._arrivals[-1].rank if self._arrivals else self._current_rank)
         for arrival in list(self._arrivals):
-            if now < arrival.until and any(map(self._ahead.pending, arrival.requests)):
+            pending = recorded.lacks(arrival.rank) or any(map(self._ahead.pending, arrival.requests))
+            if now < arrival.until and pending:
                 break
             self._arrivals.pop(0)
             if self._saving or self._arrivals or (self._latest and self._latest.id.hex() == arrival.notice.version):
-                self.current = arrival.notice
+                self.current, self._current_rank = arrival.notice, arrival.rank
             else:  # another copy has brought a later one meanwhile
                 self._load()
             arrival.done("")
@@ -114,7 +128,7 @@ class Board:
         for session in versions[-VERSIONS_KEPT:]:
             self.openings.add(notice := notices.read(session.head.request.prompt))
         if not (self._saving or self._arrivals):  # those are told in their turn
-            self.current = notice
+            self.current, self._current_rank = notice, versions[-1].rank if versions else (0, 0)
 
     def _keep(self, session: Session) -> None:
         """In the present line, since a successor with a shorter retention closes the others before it serves."""
@@ -131,18 +145,19 @@ class Board:
         scheduler, notice, last = self._scheduler, notices.read(saved), self._latest
         name = bytes.fromhex(notice.version)
         session = self._latest = self._table.get(name) or self._table.open(name, Head(OPERATOR, Request(saved, 0, 1)))
-        session.finish, session.rank = Finish.LENGTH, scheduler.primary.next_rank(last.rank if last else (0, 0))
+        above = max(last.rank if last else (0, 0), scheduler.primary.notice.latest)
+        session.finish, session.rank = Finish.LENGTH, scheduler.primary.next_rank(above)
         for each in filter(None, (last, session)):  # the last one's retention runs from now
             scheduler.touch(each)
         self._saving += 1
-        scheduler.outbox.when_saved(partial(self._arrive, notice, done))
+        scheduler.outbox.when_saved(partial(self._arrive, notice, session.rank, done))
         scheduler.outbox.flush()
 
-    def _arrive(self, notice: Notice, done: Callable[[str], object]) -> None:
+    def _arrive(self, notice: Notice, rank: peer.Rank, done: Callable[[str], object]) -> None:
         self._saving -= 1
         self.openings.add(notice)
         requests = list(self.openings.expected(notice))
-        self._arrivals.append(Arrival(notice, done, self._now + PREFILL_WITHIN_S, requests))
+        self._arrivals.append(Arrival(notice, rank, done, self._now + PREFILL_WITHIN_S, requests))
         for request in requests:
             self._ahead.add(request, Rank.NEW, self._now)
             self.tell_helpers(request)

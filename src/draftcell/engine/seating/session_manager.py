@@ -129,7 +129,7 @@ class SessionManager:
                 self._scheduler.meter.asks.heard(connection.phone, connection, message.ticket, now)
             self._request(connection, message, now)
         elif isinstance(message, Look):
-            if self.open and not connection.account.request(size, now):
+            if self.open and not connection.account.request(size, now) and not self.board.doubted:
                 connection.send(posted := self.board.posted(message.text))
                 connection.account.charge(len(posted) * READ_BYTE_S, now)
         elif isinstance(message, Leave):
