@@ -3,6 +3,8 @@
 import asyncio
 import json
 import secrets
+import shutil
+import signal
 from pathlib import Path
 
 import psutil
@@ -12,9 +14,12 @@ from identity import Signer, key_set, provider, rider_settings
 from msgspec.structs import replace
 from ops.test_workers import worker_of
 from real_fleet import real_fleet, until
+from tools import need
 
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
+from draftcell.lab.cluster.certificates import local_tls
+from draftcell.lab.cluster.etcd import LocalEtcd
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.phone import VERSION, Decoding, Hello, Status
 from draftcell.server.hub import WORKER
@@ -163,3 +168,61 @@ def test_a_hub_that_waits_for_a_reply_before_it_stops_keeps_every_worker_and_tak
         until(lambda: reply(fleet, first := Request("Lifts?", secrets.randbits(32), 5)) == target_reply(2, first))
         asyncio.run(ride())
         assert fleet.servers["a"].process.wait(60) == 0
+
+
+def test_a_revocation_reaches_the_running_worker_and_the_heir_of_a_paused_one(tmp_path):
+    with hub(tmp_path, secure=True) as fleet:
+        worker_of(fleet, "a", 0).suspend()
+        fleet.write(replace(fleet.settings, revoked=("mallory",)))
+        fleet.servers["a"].process.send_signal(signal.SIGHUP)
+        until(lambda: "worker 0 has ended" in fleet.log("a") and fleet.cell("a", 0))
+        until(lambda: lets_in(fleet, fleet.credentials.issue("phone", "ada")) == [True, True])
+        assert lets_in(fleet, fleet.credentials.issue("phone", "mallory")) == [False, False]
+
+
+def test_a_new_worker_obeys_the_denials_of_an_edition_that_its_server_cannot_take(tmp_path):
+    with hub(tmp_path, "abc", secure=True) as fleet:
+        apply(fleet)
+        fleet.kill("a")
+        (table := tmp_path / "table").write_text("table")
+        edition = load_fleet(fleet.file).edition
+        fleet.write(replace(fleet.settings, edition=edition, revoked=("mallory",), publish={"table": str(table)}))
+        assert fleet.run("apply").returncode == 3
+        table.unlink()
+        fleet.start("a")
+        fleet.opened(90)
+        until(lambda: "cannot take edition" in fleet.http("a", "/status")[1])
+        renew(fleet)
+        for cell in CELLS:
+            for name, status in ("ada", 200), ("mallory", 401):
+                headers = fleet.credentials.headers("admin", name)
+                assert fleet.http("a", f"/live?cell={cell.id}", headers=headers)[0] == status
+
+
+def test_a_server_that_has_left_the_fleet_file_still_replaces_its_workers(tmp_path):
+    with hub(tmp_path, "abc") as fleet:
+        assert fleet.run("drain", "a").returncode == 0
+        servers = fleet.settings.servers
+        apply(fleet, servers=servers[1:], cells=tuple(replace(cell, home="b") for cell in CELLS))
+        fleet.settings = replace(fleet.settings, servers=servers)
+        until(lambda: "reloaded" in fleet.log("a"))
+        worker_of(fleet, "a", 0).kill()
+        until(lambda: "has ended" in fleet.log("a") and "workers_missing 0" in fleet.http("a", "/metrics")[1])
+        assert "Traceback" not in fleet.log("a")
+
+
+def test_a_new_worker_reaches_etcd_with_the_certificate_that_was_accepted(tmp_path):
+    def operate(records):
+        with hub(tmp_path, records=records) as fleet:
+            Path(records.tls.cert).write_text("half a file")
+            assert fleet.http("a", "/reload", "POST")[0] == 409
+            renew(fleet)
+            fleet.settled("a")
+
+    async def with_etcd():
+        async with LocalEtcd(tmp_path / "etcd", tls=(tls := local_tls(tmp_path / "tls"))) as etcd:
+            own = replace(tls, cert=shutil.copy(tls.cert, str(tmp_path / "own.pem")))
+            await asyncio.to_thread(operate, replace(etcd.settings, tls=own))
+
+    need("etcd")
+    asyncio.run(with_etcd())
