@@ -49,6 +49,9 @@ The tester of the clients then found three more:
 Other phones wait for both of a crashing request's restarts in one go: 4.5 s and, on a busy machine, 6.2 s with an engine that loads in 2 s. In 94839be the batch's new requests were put off for 2 s, so that replies under way had a turn between the two.
 That halved the wait, and was undone. A request that then ran alone, long after the restart, could meet the next crash of an unsteady engine, and was blamed for it. Ending an innocent reply is worse than the wait.
 
+A tester of hubs found, at 8abbf692, that a server still exited if its engine was killed during its *first* start. That load and the trial replies are now tried four times too
+(`test_an_engine_that_is_killed_as_it_first_loads_or_gives_its_trial_replies_stops_no_server`). It costs nothing unless a process is killed. Nothing new was tried for what follows.
+
 ## What is left
 
 A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for both.

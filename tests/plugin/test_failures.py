@@ -407,7 +407,7 @@ def test_a_request_on_which_the_engine_is_killed_every_time_is_blamed_but_not_fo
     engine.run(script)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a request that crashes the engine makes others wait")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="calls-into-a-plug-in.md")
 def test_a_request_that_crashes_the_engine_keeps_no_other_waiting_for_its_restart(engine):
     async def script(verifier):
         engine.order("loads for 2 s")
