@@ -22,7 +22,7 @@ from draftcell.lab.sim.served import served_by
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import Process
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.phone import Ack, Admit, Hello
+from draftcell.protocol.phone import Ack, Admit, Error, Hello, Refuse, Wait
 
 SEATED_S = SEAT_KEPT_S + 2  # of one primary's service. A seat keeps its session, and each takeover keeps the seats.
 SLACK = 1.15  # sessions expire in spans of a fifteenth of the retention, on a clock that may run a twentieth slow
@@ -50,6 +50,7 @@ class Expiry:
         self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
         self._phones: defaultdict[int, dict[str, Life]] = defaultdict(dict)  # by cell, with the last that each was sent
         self._stale: dict[tuple[Machine, int], set[bytes]] = {}  # the sessions of each copy that has missed two
+        trial.watch.on_denied.append(self._denied)
         trial.watch.on_left.append(self._left)
         trial.watch.on_shown.append(self._shown)
         trial.watch.on_wanted.append(self._used)
@@ -119,6 +120,11 @@ class Expiry:
         life.shown[len(self._trial.watch.recoveries[hello.cell])] = self._served.next_slot(hello.cell)
         if isinstance(message, Ack) and message.finish and hello.cell in served_by(machine):
             life.ended_by = machine.process_for(hello.cell)
+
+    def _denied(self, machine: Machine, hello: Hello, message: Wait | Refuse | Error) -> None:
+        """A request that is held is tried again at each sign of life, so its phone is still asking."""
+        if isinstance(message, Wait) and (life := self._phones[hello.cell].get(hello.credential)) is not None:
+            life.gone = None
 
     def _left(self, machine: Machine, hello: Hello) -> None:
         """No seat keeps a finished reply once its phone has left."""
