@@ -254,7 +254,8 @@ def test_a_reply_that_its_last_cell_no_longer_has_is_unknown_though_this_cell_ha
     sim.run_for(1)
     shown = early + leave(sim, away)
     sim.watch.erased.add(SESSION)
-    sim.primary(4).node.copies[4].table.clear()  # as when it has expired, while this cell was stopped
+    table = sim.primary(4).node.copies[4].table
+    table._drop([table.get(SESSION)])  # as when it has expired, while this cell was stopped
     assert resume(Probe(sim), shown, from_cell=4).wait_for(wire.Error).code == "unknown_session"
     assert resume(Probe(sim), shown).wait_for(wire.Error).code == "position_not_saved"
 
