@@ -1,7 +1,7 @@
 """A reply does not expire while its phone goes on asking for it, at any position and through any cell."""
 
 import pytest
-from sim.test_moves_between_cells import begin, fleet, leave, resume
+from sim.test_moves_between_cells import begin, fleet, leave, part, resume
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
 from simulated import Probe
@@ -42,3 +42,14 @@ def test_a_reply_is_kept_while_it_waits_for_room(cell, monkeypatch):
             sim.run_for(2)
     assert waiting.all(wire.Wait) and not waiting.all(wire.Admit | wire.Error)
     assert resume(waiting, shown, from_cell=0).wait_for(wire.Ack).position == len(shown)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired-while-asking.md")
+def test_a_reply_is_kept_while_its_rider_waits_in_a_cell_that_is_cut_off():
+    sim = fleet(retention_s=RETENTION_S)
+    shown, heal, waiting = leave(sim, begin(sim)), part(sim), Probe(sim, cell=4)
+    for _ in range(RETENTION_S):
+        resume(waiting, shown, from_cell=0)
+        sim.run_for(2)
+    heal()
+    assert isinstance(resume(waiting, shown, from_cell=0).wait_for(wire.Admit | wire.Error, 10), wire.Admit)

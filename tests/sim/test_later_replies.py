@@ -73,3 +73,13 @@ def test_an_erasure_of_no_known_age_wins():
     heal()
     sim.run_for(15)
     assert holders(sim, EARLIER) == holders(sim, LATER) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
+def test_a_later_reply_is_spared_although_its_primary_has_restarted():
+    sim, heal = erased_during_a_cut()
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    sim.faults.inject("kill")()
+    heal()
+    sim.run_for(15)
+    assert holders(sim, LATER)

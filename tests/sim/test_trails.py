@@ -1,11 +1,13 @@
 """A copy that a move left behind is only a prefix. Engines waver, so a position that is made twice shows."""
 
 from itertools import product
+from math import inf
 
 import pytest
 from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
 from simulated import LONG, Probe
 
+from draftcell.engine.seating.migration import Migration
 from draftcell.protocol import phone as wire
 
 
@@ -128,3 +130,39 @@ def test_a_cell_that_says_it_never_took_a_reply_does_not_take_it_from_a_late_ans
     manager.fetched(late[0], sim.primary(4).node.cells[4].context.clock.time())
     assert not given_up.all(wire.Admit)
     assert sim.primary(4).node.copies[4].table.get(SESSION) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy-left-by-a-move.md")
+def test_a_cell_that_the_reply_never_visited_finds_it():
+    sim = fleet()
+    _, shown = moved(sim)
+    (again := Probe(sim, cell=2)).ask(LONG)
+    assert again.wait_for(wire.Ack).tokens[: len(shown)] == shown
+
+
+def test_a_second_fetch_on_one_link_replaces_the_first():
+    sim = fleet()
+    early, heal = leave(sim, begin(sim)), part(sim)
+    waiting = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.2)
+    cell = sim.primary(4).node.cells[4]
+    second = Migration(cell.connections["probe"][0], wire.Resume(1, SESSION, len(early), from_cell=0))
+    cell.service.session_manager.migrations.fetch(second, cell.context.clock.time())
+    assert cell.service.session_manager.migrations.overdue(inf) == [second]
+    heal()
+    resume(waiting, early, from_cell=0).wait_for(wire.Ack, within_s=5)
+
+
+def test_a_text_that_a_third_cell_began_does_not_replace_the_reply_that_moved():
+    sim = fleet()
+    _, shown = moved(sim)
+    (again := Probe(sim, cell=2)).ask(LONG)
+    sim.run_for(1)
+    assert resume(Probe(sim, cell=4), leave(sim, again), from_cell=2).wait_for(wire.Error).code == "text_differs"
+    assert held(sim, 4) == shown
+
+
+def test_an_unmarked_copy_is_not_served_for_a_reply_that_its_last_cell_lacks():
+    sim, early = expired_only_in_its_last_cell()
+    sim.primary().node.copies[0].table.hold(SESSION).left = None  # as 0.5.0 left it
+    assert resume(Probe(sim), early, from_cell=4).wait_for(wire.Error).code == "unknown_session"

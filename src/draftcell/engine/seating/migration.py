@@ -17,14 +17,17 @@ from draftcell.protocol.phone import Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
-from draftcell.sessions.session import TOKEN_BYTES
+from draftcell.sessions.session import TOKEN_BYTES, Session
 
 
-def _overrules(resume: Resume, theirs: Piece) -> bool:
+def _overrules(resume: Resume, theirs: Piece, ours: Session) -> bool:
     """Whether the old cell's text replaces another that this cell began for the same request, and never handed on.
 
-    The phone's hash decides if it fits only one. Otherwise the cell that served the rider last does.
+    A text that has moved was certainly shown, so it stays. One that never has may have had no reader. The phone's hash
+    then decides if it fits only one, and otherwise the cell that served the rider last does.
     """
+    if ours.moves > theirs.moves and ours.engine == theirs.engine:
+        return False
     shown = theirs.tokens[: resume.position * TOKEN_BYTES]
     return len(shown) == resume.position * TOKEN_BYTES and resume.text_hash in (None, hash_of(shown))
 
@@ -137,7 +140,7 @@ class Migrations:
         session = self._context.copy.table.get(resume.session)
         if session is None or session.left or not session.contradicts(piece):
             return False
-        return session.begins_with(resume.position, resume.text_hash) and _overrules(resume, piece)
+        return session.begins_with(resume.position, resume.text_hash) and _overrules(resume, piece, session)
 
     def news(self, resume: Resume, piece: Piece) -> Piece | None:
         """What this cell should hold from now on, if it takes the reply."""
@@ -149,7 +152,7 @@ class Migrations:
                 return replace(piece, moves=moves)
             taken = session.moves > piece.moves and not session.left
             return None if taken else replace(session.piece(0), moves=moves, left=None)
-        theirs = session.left is not None or _overrules(resume, piece)
+        theirs = session.left is not None or _overrules(resume, piece, session)
         kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
         if session.engine == piece.engine:
             self._context.differed(f"cell {resume.from_cell}", session.id, kept)
