@@ -74,6 +74,7 @@ Old disks cannot know how much time has passed, so the seconds of two histories 
 2. For each second of confirmed service, the primary adds 1 to every line's clock. Each line's **mark** follows `retention_s` behind, and expires the sessions before it. Copies merge clocks and marks by taking the larger.
 3. A line that is `retention_s` old closes every other line that it knows or meets, once a later write is confirmed. A primary that finds its own line closed restamps its sessions on a new one.
 4. Of two stamps in one line, the later wins. Otherwise that of the present line does, or else the session is stamped now. A rider's move also stamps it now.
+5. A mark does not bind a copy that was served under [a later and longer retention](bugs/forgotten-retention.md).
 
 ## Removed cells
 

@@ -48,4 +48,4 @@ Letting the old cell's text always win looked enough. But a phone repeats its `R
 fetch would then replace tokens that the new cell had just acknowledged.
 
 A cell cannot learn of tokens that another cell acknowledged but that never reached the phone, or of a reply that is asked for again with no `from_cell`. With a
-sound engine those tokens are the same anyway.
+sound engine those tokens are the same anyway. That was too hasty: [a cell now records where a reply went](copy-left-by-a-move.md).

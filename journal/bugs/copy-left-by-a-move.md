@@ -1,0 +1,42 @@
+# A copy that a move left behind was served as the whole reply
+
+State: partly fixed; a cell with no trace of the reply starts it over, unless the phone names its cell
+
+Found by: testers of moves, on real processes at 8abbf692
+
+## How it showed
+
+- A rider began at cell 0, finished at cell 1, and asked again at cell 0, which went on from its short copy. With an engine that wavers, 49 of 60 shown tokens changed. Her next move to cell 1 then replaced the acknowledged reply.
+- A reply expired in its last cell. An earlier cell, whose clock lagged, served 2 of its 12 tokens with no error.
+
+Neither needed a fault. A late `Resume`, or one that named an earlier cell, led to the same copy.
+
+## What caused it
+
+A cell kept no sign that it had handed a reply on. And when the last cell said that the reply was gone, that changed only the wording of an error.
+
+## The fix
+
+A cell now saves where a reply went before it hands it over, and every request that meets such a copy follows it. [The design](../trail-of-a-move.md) has the rules.
+A reply that has expired at the end of its trail gets `unknown_session`, and starts from nothing if it is asked for anew. A successor keeps no seat for a copy that was handed on.
+A text that has moved is never replaced by one of the same engine that has moved less.
+
+Reading the code also showed that a second fetch on one link left the first behind, to cancel that link's later moves. A fetch now replaces the last. No way for a phone to cause that was found.
+
+## The tests
+
+`tests/sim/test_trails.py`, and the model's mutants `left-is-whole`, `expired-never-took` and `doubt-never-took`.
+
+## What it cost
+
+- A rider who turns back after the old cell has answered needs the other cell's primary, and waits while that is out of reach. If a cut between the two lasts for `retention_s`, she gets `unknown_session`.
+- Each step of a trail is a round trip and a write. An ordinary move has one step, as before. Neither was timed.
+- Two bytes in each piece that is logged or sent to a standby. Archived sessions that never moved are unchanged.
+
+## What is left
+
+An `Ask` at a cell that the reply never visited, or whose copy has expired since, begins a second text. The clients avoid that while they remember the reply's cell. A restarted app and a phone of 0.5.0 do not.
+With a sound engine the tokens are the same. To that cell the request looks just like a new one, so only asking the whole fleet before each new session would find the reply, and a station that is cut off could then serve nobody.
+If the rider carries the second text to a cell where the first began and stayed, the second wins, since that cell cannot tell whether its acks were ever read.
+
+Copies that 0.5.0 left behind have no mark. They go within one retention of the upgrade.

@@ -1,0 +1,20 @@
+# A cut-off site whose two disks were restored serves erased text
+
+State: open; no fix can keep both promises
+
+Found by: the simulator's random faults, seed 60003947
+
+## How it showed
+
+A rider was erased. Both folders of a site were restored from before that, and its machines started with the backhaul cut. The site served her sessions until it reached the store.
+
+## Why it cannot be fixed
+
+Take two histories. In the first, the site loses power and its backhaul at the moment of the backup, and starts again. In the second, it runs on, the rider is erased, and both folders are then restored during a cut.
+The two machines start with the same bytes and receive no message in either, and the dates are the same if the power cut is as long. In the first history the site must serve her reply. So it does in the second.
+
+Only a site that never starts alone would be safe, and riding out a power cut during a cut is what a site disk is for. Noting a folder's inode numbers would catch a restore by copying, but not a snapshot of the disk. That was not built.
+
+## The tests
+
+`tests/sim/test_outlasting.py` shows it. `tests/sim/test_storm_checks.py` shows that the text goes within 5 s of reaching the store, and at once if either disk remembers.
