@@ -40,7 +40,7 @@ def answer(fleet, name, token="rider", origin=None, relay=False):
         url = fleet.settings.phone_url(fleet.settings.server(name))
         async with aiohttp.ClientSession() as http, http.ws_connect(url, origin=origin, ssl=fleet.tls or True) as link:
             for message in (
-                wire.Hello(wire.VERSION, 0, token),
+                wire.Hello(wire.VERSION, 0, token, relays=True),
                 wire.Alive(lost=True) if relay else wire.Ask(1, REQUEST),
             ):
                 await link.send_bytes(wire.encode(message))
@@ -114,7 +114,7 @@ def test_servers_that_were_all_down_for_a_revocation_never_serve_the_name_once_t
         with store_down(fleet):
             fleet.start("a"), fleet.start("b")
             fleet.opened()
-            until(lambda: all("the record store fails" in fleet.http(name, "/status")[1] for name in "ab"))
+            assert fleet.run("reload").returncode == 0  # so the look with which each started has failed
         leader = until(lambda: next((name for name in "ab" if fleet.cell(name).get("serving")), None))
         assert answer(fleet, leader) == REVOKED
 
@@ -123,6 +123,7 @@ def test_a_server_that_lacks_the_new_providers_keys_stops_trusting_the_old(tmp_p
     (first := tmp_path / "old.json").write_text(key_set(old := Signer("old")))
     (second := tmp_path / "new.json").write_text(key_set(Signer("new")))
     with real_fleet(tmp_path, secure=True, riders=rider_settings(first)) as fleet:
+        assert answer(fleet, "a", old.token()) == "text"
         fleet.kill("a")
         assert apply(fleet, riders=rider_settings(second)).returncode == 3
         second.unlink()
