@@ -54,6 +54,15 @@ def test_large_settings_follow_a_rotation_and_the_retired_secret_opens_them_no_m
     on_a_store(tmp_path, script)
 
 
+def test_a_secret_that_was_removed_while_the_servers_were_stopped_is_retired_too(tmp_path):
+    async def script(store):
+        for secrets in [("new", "old"), ("new",)]:
+            await StoreCopy("a", tmp_path, store, with_secrets(tmp_path, *secrets)).mend(Edition({}, "1-a"))
+            assert bool((await Shelf(store, with_secrets(tmp_path, "old")).read()).edition) == ("old" in secrets)
+
+    on_a_store(tmp_path, script)
+
+
 def test_servers_with_no_secret_in_common_do_not_take_turns(tmp_path):
     async def script(store):
         shelves, edition = [Shelf(store, with_secrets(tmp_path, name)) for name in "xy"], Edition({}, "1-a")

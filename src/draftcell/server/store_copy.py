@@ -22,6 +22,7 @@ class StoreCopy:
         self.resealing = False  # the secrets have changed, and the copy has yet to follow
         self._name, self._folder, self._store, self._shelf = name, folder, store, Shelf(store, own)
         self._retired: set[str] = set()
+        self._starting = True  # so any secret that it lacks may have been removed while it was stopped
         self._seen: object = None  # the store's mark and this server's edition, when nothing was left to do
 
     def use(self, own: OwnSettings) -> None:
@@ -44,6 +45,7 @@ class StoreCopy:
                     return None
                 if await self._put_back(found := await self.read(ours), ours):
                     self._seen, self.problem, self._retired, self.resealing = seen, _problem(found, ours), set(), False
+                    self._starting = False
                     return found.edition
         except StoreError:
             pass  # the next look tries again, and the store's failure is a concern of its own
@@ -53,6 +55,8 @@ class StoreCopy:
 
     async def _put_back(self, found: Shelved, ours: Edition) -> bool:
         """False if another server may have come first."""
+        if self._starting and found.edition:
+            self._retired |= found.sealed.copies.keys() - self._shelf.names
         afresh = not self._retired.isdisjoint(found.sealed.copies)
         if not ours.id or _is_other(found, ours) or (self._shelf.holds(found, ours) and not afresh):
             return True
