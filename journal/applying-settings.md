@@ -43,6 +43,10 @@ All of these were settled by reasoning. The cases that decided them are tests in
 - At first only a file with an `edition` line made a command ask the store. But the old whole file on a server has none, and `erase` with it would have passed over newer servers. Commands that change anything now always ask.
 - A fleet was taken for new if no server answered and the store had no edition, so nothing was checked for `--deleting`. A first `apply` during a power cut then shortened `retention_s`, and six of six replies expired. Such an edit is now refused if the store has a lineage.
 
+## Since then
+
+Servers now [tell each other of editions](serving-on-the-latest-denials.md) after all, and the store holds [one sealed copy for all secrets](bugs/rotation-leaves-the-old-seal.md).
+
 ## Limits
 
 - While the store is down, [only `revoked`](bugs/nothing-applies-without-the-store.md) can be changed.

@@ -130,7 +130,7 @@ Each session has its own checksum, so damage costs that disk only the sessions t
 | --- | --- |
 | `cell-N/log-*`, `last-write` | The cell's running sessions, and where that log should end |
 | `cell-N/sessions-*`, `index-*` | Finished and idle sessions, and where each lies. |
-| `lineage.json`, `settings.json.gz`, `erasures`, `candidates.json` | Which fleet it belongs to, the fleet's settings and erasures, and which servers could lately hold each cell |
+| `lineage.json`, `settings.json.gz`, `later-settings.json`, `erasures`, `candidates.json` | Which fleet it belongs to, the fleet's settings and erasures, and which servers could lately hold each cell |
 | `format-3`, `entries.sqlite` | Only the format's number. A server refuses a higher one. |
 
 The first start of 0.5.0 converts a folder of format 1 or 2. That needs room for a second copy, takes about 6 s for 100,000 sessions, and can be interrupted.

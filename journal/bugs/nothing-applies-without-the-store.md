@@ -23,4 +23,4 @@ Other edits still wait, since the check of a site's machines needs the cells' re
 
 ## What it cost
 
-Two operators who do this at the same moment can leave servers with different editions. `apply` then exits with 1, or with 3 if each reached only servers that the other did not. In that case, run on three real servers, each kept its own list, and `status` named the split only once the store was back. `--over` joined them. A server that returns before the store does lacks the edit until `apply` is run again.
+Two operators who do this at the same moment can leave servers with different editions. `apply` then exits with 1, or with 3 if each reached only servers that the other did not. In that case, run on three real servers, each kept its own list, and `status` named the split only once the store was back. `--over` joined them. A server that returns before the store does now [gets the edit from the others](../serving-on-the-latest-denials.md).
