@@ -28,7 +28,7 @@ These were settled by reasoning, and only the last was built.
   cluster and the prefix are the same and most endpoints answer. Another cluster needs `adopt-store`, because no server can tell a lost
   etcd from one that the other half of the fleet still uses.
 - **An empty server may reach an emptied store first,** draw a new fleet id, and lock out every server that has data. Deriving the
-  id from the fleet file would avoid that only until the file changed. Now a fleet with no cell record gives way to a stamped folder.
+  id from the fleet file would avoid that only until the file changed. Now that fleet [gives way](bugs/new-fleet-shuts-out-the-last-copy.md) to a stamped folder.
 - **From model A to B and back to A,** an old disk has the right model but a later expiry mark, which would expire new sessions. So
   folders are erased by generation and not by fingerprint. The generation is the time of day, so a restored store repeats no number.
 - **Format 1 does not name its model.** Trusting the first start would repeat the first trial whenever an upgrade and a new model came

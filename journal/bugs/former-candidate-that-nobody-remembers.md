@@ -2,39 +2,47 @@
 
 State: partly fixed
 
-Found by: `chaos`, seed 60006102 of the fleet `third`, at 260a3adc
+Found by: `chaos`, seed 60006102 of the fleet `third`, at 260a3adc; on real servers, by a tester of the core, at 8abbf692
 
 ## How it showed
 
-An edit of the fleet file takes a server out of a cell's candidates, and it keeps its copy. Within `retention_s`, all eight of the present candidates lose their folders.
-The cell was then recovered empty. A rider got `unknown_session` for a reply that the former candidate still had.
+An edit of the fleet file takes a server out of a cell's candidates, and it keeps its copy. Within `retention_s`, the present candidates lose their folders, or are rolled back.
+A rider then got `unknown_session` for a reply that the former candidate still had, even once that server ran again.
+
+The seed had 20 servers, a power cut, and every disk spoiled but a former candidate's. That had 160 tokens of a reply, of which 148 had been shown. The cell went on with 117.
+On nine real servers, eight were wiped while the former home was paused.
 
 ## What caused it
 
-A recovery learnt of former candidates only from the servers that it asked. Each keeps them in its folder, in `candidates.json`.
+Only the servers' own folders listed former candidates, so whatever lost the copies lost the lists too.
 
-The seed had 20 servers, a power cut, and every disk spoiled but one of a former candidate. That had 160 tokens of a reply, of which 148 had been shown. The cell went on with 117, from a disk that had been rolled back.
-
-Real servers would have found them. **The simulator has no such file,** so there every restart forgets the former candidates. The seed was replayed with a list that a wipe loses and a rollback puts back.
-Its log was the same up to the recovery. The disk that had been rolled back then named the former candidate, and the seed passed. With every folder wiped, the file is of no help.
+A first fix asked the rest of the fleet if no candidate had a whole copy. It gave silent servers 2 s, so that two dead ones anywhere could not keep a cell dark. That took silence for an answer.
+It also asked nobody if one candidate had a whole but old copy, and nothing ever looked at the former candidate again.
 
 ## The fix
 
-If no candidate and no server of the record has a whole copy, a recovery first asks the rest of the fleet, as a founding does (`replication/enquiry.py`). Its census merges all that know the cell.
-Silent servers get 2 s, which is all that it can cost. A founding waits for all but one, but here two dead servers anywhere in a large fleet would then keep the cell dark.
+- The record names the candidates, and each former one until its text has expired. A silent one is doubted or awaited like any other.
+- If no disk that answers has a trace of the cell, the record may be an old one. The recovery then waits for all but one server of the fleet, as a founding does.
+- A server that has sessions of a cell whose record does not name it offers them, and the primary merges them.
 
-It met 24 random histories on 10 to 16 simulated servers, some with power cuts or an outage of the store. Each cell was served within 2.6 s. Twenty got their reply back, and in four it had expired and stayed gone.
-The sweeps of `chaos` ran before this fix. [On ten real servers](../promise-checks.md#after-the-last-fix) a reply came back exact after all eight candidates were wiped, and a dead outsider cost about 2 s. The code before the fix also kept that reply, so the loss has not been reproduced on real processes.
+[The design](../who-may-hold-a-cell.md) has the options and the costs.
+
+On the nine real servers the rider now waits, and gets all 31 tokens once the former home wakes. The seed passes with no new excuse, though larger records shift its faults by up to 0.9 s.
+So a script holds its case too: `test_so_do_candidates_whose_whole_copies_are_from_before_it_was_one`.
 
 ## What is left
 
-It still takes the loss of every disk that the record names, soon after an edit, with no candidate left that remembers the former one. The text is then lost in two cases:
+The store and every candidate are restored from before a server became a candidate, it has since ceased to be one, and it is silent. Until it returns and offers its copy, a rider may be told that her reply is unknown.
 
-- The former candidate is silent for those 2 s, as are all others that know the cell and remember it.
-- A candidate has a whole but old copy, so nobody else is asked. Its folder must lack the list, or be from before the former candidate ever was one.
+No server that is asked can tell these apart:
 
-Seed 60006102 is the second case, for as long as the simulator lacks the file. Giving it one would make its faults milder, so that was left for a change that can be reviewed.
+- The fleet is backed up. Two edits take the cell to X and back. The store and the other disks are restored, and X is off.
+- The power fails at the moment of that backup, and X stays off.
+
+Every running process and every byte in reach is the same. To be right in the first, a cell must doubt any dead server of the fleet after every power cut. With five always dead, no cell would ever leave its doubt.
+
+A founding has a like limit. If some server saw the cell being added, and nobody who answers remembers other candidates, silent servers get 2 s. A wrong guess there also ends with an offer.
 
 ## The test
 
-`test_a_former_home_is_merged_although_every_candidate_has_lost_its_disk` in `tests/sim/test_former_candidates.py`. It is expected to fail if the old home is down for 6 s.
+`tests/sim/test_holders.py`. What is left is its expected failure.

@@ -110,6 +110,16 @@ def test_a_server_that_every_list_has_forgotten_offers_its_copy():
     reaches_the_mark(sim, probe)
 
 
+@pytest.mark.xfail(strict=True, reason="former-candidate-that-nobody-remembers.md")
+def test_until_then_the_cell_is_in_doubt_of_it():
+    sim, _, restore = with_a_reply_at_a_passing_home()
+    sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    assert sim.record(0).unmerged == ("s0",)
+
+
 def test_a_former_candidate_leaves_the_record_with_its_text_however_often_the_servers_restart():
     sim = running(1, servers=9, retention_s=15)
     move_home(sim, "s0", "s1")
