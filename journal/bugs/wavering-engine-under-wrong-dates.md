@@ -18,7 +18,7 @@ A third case was listed: a second power cut during a recovery. Ranks ended that,
 For the first, [two histories](../histories-that-never-met.md#what-no-design-can-do) leave the same bytes on every disk but for the dates, and the phone holds X's text in one of them only.
 In the second, the folders do not say which text was shown, and are the same if it was the other.
 
-No server can choose, but the phone could, by its hash. That means keeping both texts until it asks. [It was tried](../differing-copies.md) before ranks, and not again: every merge, checksum and file would need several texts for one session.
+No server can choose, but the phone could, by its hash. That means keeping both texts until it asks. It was not built: every merge, checksum and file would need several texts for one session.
 
 ## The test
 

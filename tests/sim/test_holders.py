@@ -130,14 +130,30 @@ def test_a_former_candidate_leaves_the_record_with_its_text_however_often_the_se
     assert "s0" not in sim.record(0).all_candidates
 
 
-def test_a_census_does_not_wait_for_servers_that_were_retired_in_its_epoch():
-    sim = running(2, servers=5)
-    for name in ("s1", "s2"):
+def retire(sim, *names):
+    for name in names:
         sim.machines[name].node.drain()
         sim.run_until(sim.machines[name].node.drained, 10, "the drain")
         sim.faults.inject("kill", sim.machines[name])
         sim.reload(replace(sim.fleet, servers=tuple(each for each in sim.fleet.servers if each.name != name)))
         sim.run_for(3)
+
+
+@pytest.mark.parametrize("retired", [["s1"], ["s1", "s2"]])
+def test_a_recovery_does_not_wait_for_retired_servers_that_only_a_restored_record_lists(retired):
+    sim = running(2, servers=5)
+    snapshot = dict(sim.store.values)
+    retire(sim, *retired)
+    repair = sim.faults.inject("power_cut")
+    sim.store.restore(snapshot)
+    repair()
+    sim.run_for(4)
+    assert flowing(sim, 1) and not sim.record(0).unmerged
+
+
+def test_a_census_does_not_wait_for_servers_that_were_retired_in_its_epoch():
+    sim = running(2, servers=5)
+    retire(sim, "s1", "s2")
     repairs = [sim.store.stop(), *(sim.faults.inject("kill", sim.machines[name]) for name in ("s3", "s4"))]
     sim.run_for(1)
     for repair in repairs:

@@ -105,8 +105,11 @@ class Poll:
 
     @property
     def holders(self) -> list[str]:
-        """The servers that may hold the cell."""
-        return holders(self.candidates, filter(None, (self.record, self.stored)), self.former, self.in_fleet)
+        """The servers that may hold the cell. A restored record counts on nobody, so its own may have been retired."""
+        record, stored, former = self.record, self.stored, self.former
+        if record and stored and record.newer_than(stored) and record.term >= stored.term:
+            former, stored = (*stored.holders, *stored.all_candidates, *former), None
+        return holders(self.candidates, filter(None, (record, stored)), former, self.in_fleet)
 
     @property
     def unheard(self) -> list[str]:
