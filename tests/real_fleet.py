@@ -196,7 +196,11 @@ async def resumed(fleet, name, phone, request, position):
             if isinstance(message, wire.Error):
                 return message.code
             if isinstance(message, wire.Ack):
-                tokens += message.tokens
+                at = message.position - position
+                assert 0 <= at <= len(tokens) or not message.tokens
+                again = tokens[at:][: len(message.tokens)]  # an ack may repeat tokens, but never change them
+                assert message.tokens[: len(again)] == again
+                tokens += message.tokens[len(again) :]
                 if message.finish:
                     return tokens
                 if len(tokens) % 20 == 0:
