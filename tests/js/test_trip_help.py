@@ -180,3 +180,33 @@ def test_with_the_stand_in_it_names_a_wrong_station_stops_and_starts_afresh(tmp_
         assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
         page.get_by_role("button", name="New chat").click()
         expect(page.locator("#chat p")).to_have_count(1)
+
+
+@pytest.fixture
+def connected(tmp_path, page):
+    with real_fleet(tmp_path) as fleet:
+        connect(page, url=f"http://127.0.0.1:{fleet.settings.servers[0].port}")
+        expect(page.locator("#send")).to_be_visible()
+        yield fleet
+
+
+def test_a_reload_needs_no_answer_from_the_server_of_its_url(connected, page):
+    connected.kill("a")
+    page.reload()
+    ask(page, "Next train?")
+    answered(page)
+
+
+def test_a_double_tap_on_ask_stops_nothing(connected, page):
+    page.get_by_label("Question").fill("Next train?")
+    page.evaluate("for (const id of ['send', 'stop']) document.getElementById(id).click()")
+    expect(page.locator("#status")).to_contain_text(re.compile("Done|Stopped"))
+    assert page.text_content("#status").startswith("Done")
+
+
+def test_a_refused_question_is_given_back_and_spoils_no_later_one(connected, page):
+    ask(page, question := "Trains? " * 17_000)
+    expect(page.locator("#status")).to_contain_text("Failed")
+    assert page.get_by_label("Question").input_value() == question
+    ask(page, "Next train?")
+    answered(page)

@@ -9,10 +9,11 @@ const WELCOME = `Ask about trains to ${new Intl.ListFormat("en-GB", { type: "dis
 const LOOK_UP = { tools: [DEPARTURES], toolChoice: { name: DEPARTURES.name } };
 const ONE_SENTENCE = { decoding: { grammar: 'start: "The next train" /[^<.\\n]+/ "."' } };
 const TURNS_KEPT = 4;
+const DOUBLE_TAP_MS = 500;
 
 const $ = (id) => document.getElementById(id);
 
-/** The tab keeps its `setup`, the `messages`, and the reply that is `running`, so a reload loses nothing. */
+/** The tab keeps its `setup`, the `known` servers, the `messages`, and the reply that is `running`, for a reload. */
 const tab = JSON.parse(sessionStorage.getItem("trip-help")) ?? { setup: null, messages: [], running: null };
 const keep = (changes) => sessionStorage.setItem("trip-help", JSON.stringify(Object.assign(tab, changes)));
 let client;
@@ -74,6 +75,13 @@ async function follow(reply) {
   }
 }
 
+/** Left in the chat, it would be refused again with every later one. */
+function takeBackQuestion() {
+  const place = tab.messages.findLastIndex(({ role }) => role === "user");
+  $("ask").question.value ||= tab.messages[place].content;
+  keep({ messages: tab.messages.slice(0, place), running: null });
+}
+
 async function answer(begin) {
   try {
     let [reply, tokens, accepted] = [null, 0, 0];
@@ -87,6 +95,7 @@ async function answer(begin) {
   } catch (error) {
     say(`Failed: ${error.message}`);
     if (error.code === "denied") keep({ setup: null });
+    if (error.code === "bad_request") takeBackQuestion();
   }
   showAll();
 }
@@ -99,7 +108,11 @@ async function start(setup) {
   showAll();
   say("Connecting…");
   try {
-    client = await connect({ ...setup, drafter: { model: "model", none: null }[setup.drafter] });
+    client = await connect({
+      ...setup,
+      knownServers: tab.known?.[setup.url],
+      drafter: { model: "model", none: null }[setup.drafter],
+    });
   } catch (error) {
     say(`Failed: ${error.message}`);
     if (tab.running && error.code === "unavailable") setTimeout(start, 2000, setup);
@@ -107,6 +120,7 @@ async function start(setup) {
   }
   showAll();
   if (!client) return;
+  keep({ known: { [setup.url]: client.knownServers } });
   $("station").textContent = client.station;
   say("");
   client.prepare({ messages: [{ role: "system", content: SYSTEM }], ...LOOK_UP });
@@ -123,6 +137,9 @@ $("ask").onsubmit = (event) => {
   if (!client || tab.running) return;
   tab.messages.push({ role: "user", content: event.target.question.value });
   event.target.reset();
+  // Stop takes the place of Ask.
+  $("stop").disabled = true;
+  setTimeout(() => ($("stop").disabled = false), DOUBLE_TAP_MS);
   answer(askModel);
 };
 

@@ -10,7 +10,7 @@ export const MOST_PROMPT_BYTES = 131_072;
 export const isText = (value) => typeof value === "string" && !/\p{Surrogate}/u.test(value);
 const isWide = (value) => (Number.isSafeInteger(value) || typeof value === "bigint") && value >= 0 && value < 2n ** 64n;
 const isStop = (value) => isText(value) && value !== "" && [...value].length <= 64;
-const isAddress = (value) => /^wss?:\/\//.test(value) && URL.canParse(value);
+export const isAddress = (value) => /^wss?:\/\//.test(value) && URL.canParse(value);
 const randomSeed = () => crypto.getRandomValues(new BigUint64Array(1))[0];
 
 export function demand(holds, message) {

@@ -1,6 +1,6 @@
 import { startDrafter } from "../drafters/published.js";
 import { PhoneError } from "../error.js";
-import { demand } from "../limits.js";
+import { demand, isAddress } from "../limits.js";
 import { Phone } from "../phone.js";
 import { isCount } from "../wire.js";
 import { Blocks } from "./blocks.js";
@@ -26,17 +26,19 @@ export async function connect({
   url,
   station: name = "",
   token,
+  knownServers = [],
   drafter,
   patienceMs = 30_000,
   WebSocket = globalThis.WebSocket,
   ...rest
 }) {
   const [unknown] = Object.keys(rest);
-  demand(!unknown, `${unknown} is not one of url, station, token, drafter, patienceMs and WebSocket`);
+  demand(!unknown, `${unknown} is not one of url, station, token, knownServers, drafter, patienceMs and WebSocket`);
   demand(isCount(patienceMs), "patienceMs must be a whole number");
+  demand(Array.isArray(knownServers) && knownServers.every(isAddress), "knownServers must be what a client gave");
   WebSocket ??= (await import("ws")).default; // Node.js has its own from release 22
   const options = { url, station: name, token, patienceMs, WebSocket };
-  const station = await Station.find(options);
+  const station = await Station.find(options, { servers: knownServers });
   const text = await textAt(station, patienceMs);
   return new Client(options, station, text, startDrafter(drafter, station, text));
 }
@@ -77,6 +79,10 @@ class Client {
 
   get primary() {
     return this.#phone.primary;
+  }
+
+  get knownServers() {
+    return [...new Set(this.#phone.known.servers)];
   }
 
   get trouble() {

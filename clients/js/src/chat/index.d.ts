@@ -53,6 +53,8 @@ export interface ChatReply extends Progress, AsyncIterable<string> {
 export interface Client extends Pick<Phone, "primary" | "trouble" | "prefixes" | "notice" | "close"> {
   readonly station: string;
   readonly model: string;
+  /** For a later `connect`. */
+  readonly knownServers: string[];
   chat(chat: Chat): ChatReply;
   resume(saved: Saved, options?: { signal?: AbortSignal }): ChatReply;
   /** Waits for the drafter to load, and lets it read the start of the chats to come. Says whether there is one. */
@@ -73,6 +75,8 @@ export interface ConnectOptions {
   /** By default, that of the server that answers. */
   station?: string;
   token: Credential;
+  /** An earlier client's, which are asked if `url` does not answer. They are sent the token. */
+  knownServers?: readonly string[];
   /** By default "ngrams", if the station publishes a table. */
   drafter?: "ngrams" | "model" | SmallModel | (Drafter & { prepare?(text: string): unknown; close?(): void }) | null;
   /** How long to try to reach the station. 30,000 by default. */
