@@ -1,5 +1,7 @@
 """The live page's view of the whole fleet, in Chromium."""
 
+import signal
+
 import pytest
 from ops.test_live_page import at_localhost, page  # noqa: F401
 from playwright.sync_api import expect
@@ -8,6 +10,7 @@ from real_fleet import real_fleet, riders
 from draftcell.settings import CellSettings
 
 pytestmark = pytest.mark.cluster
+ENDLESS_SURVEYS = "{ const { timeout } = AbortSignal; AbortSignal.timeout = (ms) => timeout(ms > 5e3 ? 1e6 : ms) }"
 
 
 def test_the_page_leads_from_the_fleet_to_a_phone_and_outlasts_its_server(tmp_path, page):  # noqa: F811
@@ -45,3 +48,40 @@ def test_the_survey_needs_a_token_and_works_over_tls(tmp_path):
         assert fleet.http("b", "/fleet", audience=None)[0] == 401
         code, text = fleet.http("b", "/fleet", audience="metrics")
         assert code == 200 and '"primary":"a"' in text
+
+
+def test_a_survey_that_is_never_answered_holds_up_no_other(tmp_path, page):  # noqa: F811
+    cells, held = (CellSettings(id=0, home="a"), CellSettings(id=1, home="b")), []
+    with real_fleet(tmp_path, cells=cells) as fleet:
+        page.add_init_script(ENDLESS_SURVEYS)
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#served")).to_contain_text("2 of 2")
+        with page.expect_request(at_localhost(fleet, "a") + "fleet"):
+            page.route(at_localhost(fleet, "a") + "fleet", lambda route: held.append(route))
+        for name in "ab":
+            fleet.servers[name].process.send_signal(signal.SIGSTOP)
+        expect(page.locator("#served")).to_contain_text("0 of 2")
+        for name in "ab":
+            fleet.kill(name)
+
+
+def test_a_degraded_cell_comes_first_and_a_far_one_is_neither_red_nor_a_dead_end(tmp_path, page):  # noqa: F811
+    """Each cell has seven candidates here, so a holds only cell 0."""
+    cells = CellSettings(id=0, home="a"), CellSettings(id=1, home="b", station="harbour")
+    with real_fleet(tmp_path, "abcdefgh", cells=cells, standbys=1, start_s=180) as fleet:
+        fleet.settled("b", 1)
+        page.goto(at_localhost(fleet, "a") + "?cell=1")
+        expect(page.locator("#health")).to_have_class("far")
+        page.goto(at_localhost(fleet, "h") + "?cell=1")
+        expect(page.locator("#health")).to_contain_text("served by b")
+
+        page.goto(at_localhost(fleet, "a"))
+        fleet.kill("b")
+        first = page.locator("#cells tr").first
+        expect(first).to_contain_text("harbour, cell 1serving away from its home")
+        expect(first).to_have_class("degraded")
+        for name in "cdefg":
+            fleet.servers[name].process.kill()
+        expect(page.locator("#served")).to_contain_text("0 of 2")
+        page.click("#cells a:has-text('harbour')")
+        expect(page).to_have_url(f"{fleet.settings.admin_url(fleet.settings.server('h'))}/?cell=1")

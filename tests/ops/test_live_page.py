@@ -125,3 +125,27 @@ def test_an_exact_name_comes_first_with_its_rank_apart_and_a_selection_lasts(tmp
         fleet.kill("c")
         until(lambda: page.locator("#events li").count() > lines)
         assert page.evaluate("String(getSelection())") == selected != ""
+
+
+def test_a_tab_that_is_opened_after_an_outage_shows_its_wait(tmp_path, page):
+    with real_fleet(tmp_path) as fleet, riders(fleet, ["ada"]) as times:
+        for name in "ab":
+            fleet.kill(name)
+        until(lambda: time.monotonic() > times[-1] + 3)
+        shown = len(times)
+        fleet.start("b")
+        until(lambda: len(times) > shown + 30)
+        page.goto(at_localhost(fleet, "c"))
+        worst = page.locator("#waiting .down td").filter(has_text=" s")
+        expect(worst).to_have_count(1)
+        assert 3 < seconds(worst) < max(b - a for a, b in pairwise(times)) + 0.5
+
+
+def test_a_server_that_alone_refuses_the_token_locks_nobody_out(tmp_path, page):
+    with real_fleet(tmp_path) as fleet:
+        refusal = {"status": 401, "headers": {"Access-Control-Allow-Origin": "*"}}
+        page.route(f"**:{fleet.settings.server('c').admin_port}/live*", lambda route: route.fulfill(**refusal))
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#roles td:nth-child(2)")).to_have_text(["primary", "standby", "standby*"])
+        expect(page.locator("main")).to_be_visible()
+        expect(page.locator("#sign-in")).to_be_visible()  # that server may be the one that is right

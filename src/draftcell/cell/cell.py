@@ -19,9 +19,16 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role, StoredSession
 from draftcell.protocol.lending import Lent, Offer, Stock
-from draftcell.protocol.limits import LINKS_PER_PHONE, PRIMARY_PINGS, PROMISED_WAIT_S, SPARE_PINGS, STATUS_EVERY_S
+from draftcell.protocol.limits import (
+    LINKS_PER_PHONE,
+    PRIMARY_PINGS,
+    PROMISED_WAIT_S,
+    SEAT_KEPT_S,
+    SPARE_PINGS,
+    STATUS_EVERY_S,
+)
 from draftcell.protocol.peer import Condition, Member
-from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Status, encode, encode_status
+from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Resume, Status, encode, encode_status
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
@@ -323,6 +330,8 @@ class Cell:
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
             service.reach.heard_at = now
+            if type(message) is Resume and service.scheduler.seats.served_s < SEAT_KEPT_S:
+                self.meter.outage_s[connection.phone] = message.waited_ms / 1000
             if not (self._riders and self._riders.repeats(connection, message, now)):
                 service.session_manager.heard(connection, message, size, now)
             self._resources.loop.wake()

@@ -59,7 +59,7 @@ class BatchMeter:
 class CellMeter:
     """One for each cell on a server. It outlasts epochs, so its counts only rise.
 
-    Every time is taken from this server's clock, so that no phone can raise an alert by what it claims.
+    Every time but `outage_s` is taken from this server's clock, so that no phone can raise an alert by what it claims.
     """
 
     def __init__(self, clock: Clock) -> None:
@@ -80,6 +80,7 @@ class CellMeter:
         self.full_at = -inf  # when a phone was last refused for lack of a seat
         self.worst_s: dict[str, float] = {}  # each phone's longest wait that has ended since the live view last looked
         self._noted_s = array("d", [0.0]) * MAX_SEATS  # of those, by seat, which is quicker to look up
+        self.outage_s: dict[str, float] = {}  # what phones say that they waited for this primary, for the live view
         self.served_at = array("d", [0.0]) * MAX_SEATS
         self.phones = [""] * MAX_SEATS
         self.length = array("d", [0.0]) * MAX_SEATS
@@ -179,7 +180,7 @@ class CellMeter:
         self.forget_worst()
 
     def forget_worst(self) -> None:
-        self.worst_s, self._noted_s = {}, array("d", [0.0]) * MAX_SEATS
+        self.worst_s, self.outage_s, self._noted_s = {}, {}, array("d", [0.0]) * MAX_SEATS
 
     def _time(self, waits: list[float], firsts: list[float], save_s: float) -> None:
         counts = self.waits.counts

@@ -146,8 +146,9 @@ class Live(logging.Handler):
             if primary is None:
                 continue
             totals, waits_s = self._count(cell), _waits_s(cell)
-            cell.meter.forget_worst()
             sample = self._sample(term, totals, waits_s) if term else None
+            waits_s |= {name: wait_s for name, wait_s in cell.meter.outage_s.items() if wait_s > waits_s.get(name, 0)}
+            cell.meter.forget_worst()
             term = self._terms[number] = term or Term(primary, totals)
             term.totals = totals
             term.unconfirmed.append(Second(now, waits_s, sample))

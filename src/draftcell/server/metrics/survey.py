@@ -9,6 +9,7 @@ from draftcell.admin.client import AdminClient
 from draftcell.admin.overview import overview
 from draftcell.cell.node import Node
 from draftcell.net.credentials import Credentials
+from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 
 FRESH_S = 2.0
@@ -35,7 +36,9 @@ class Survey:
 
     async def _look(self, fleet: Fleet) -> bytes:
         async with AdminClient(fleet, reader=self._credentials) as admin:
-            seen = overview(fleet, await admin.statuses(fleet.servers))
+            seen = overview(fleet, answers := await admin.statuses(fleet.servers))
+        held = {name: answer.cells for name, answer in answers.items() if isinstance(answer, ServerStatus)}
+        holders = {cell.cell: name for name, cells in held.items() for cell in cells}
         urls = {server.name: fleet.admin_url(server) for server in fleet.servers}
         answering = {server.name: urls[server.name] for server in seen.servers if server.up}
-        return msgspec.json.encode({"causes": seen.causes, "cells": seen.cells, "urls": answering})
+        return msgspec.json.encode({"causes": seen.causes, "cells": seen.cells, "urls": answering, "holders": holders})

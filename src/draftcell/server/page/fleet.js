@@ -6,12 +6,16 @@ const WITHIN_MS = 25_000;
 const CURRENT_S = 10;
 
 const slowest = (cell) => cell.slowest_5_percent_tokens_s ?? Number.MAX_VALUE;
-const worseOff = (one, other) => one.serving - other.serving || other.waiting_sessions - one.waiting_sessions || slowest(one) - slowest(other);
+// From the worst: not served, in doubt, short of standbys, and anything else that has a note.
+const soundness = ({ serving, missing, state, note }) => [!serving, missing.length > 0, / standbys$| alone$/.test(state), note !== "", true].indexOf(true);
+const worseOff = (one, other) => soundness(one) - soundness(other) || other.waiting_sessions - one.waiting_sessions || slowest(one) - slowest(other);
 
 export class Fleet {
   #seen;
   #at = -Infinity;
-  #asking = false;
+  #askedAt = -Infinity;
+  /** A server that stops keeps its call open, which must not hold up one to the next. */
+  #asking = new Set();
 
   /** Causes, cells from the worst off, and servers' URLs. Nothing, unless it was heard lately. */
   get seen() {
@@ -20,16 +24,19 @@ export class Fleet {
 
   async poll(sources, token) {
     const [url] = [...sources].find(([, { up }]) => up) ?? [];
-    if (this.#asking || !url) return;
-    this.#asking = true;
+    if (!url || this.#asking.has(url)) return;
+    this.#asking.add(url);
+    const askedAt = clock();
     try {
       const headers = token ? { Authorization: `Bearer ${token}` } : {};
       const response = await fetch(`${url}/fleet`, { headers, signal: AbortSignal.timeout(WITHIN_MS) });
       if (!response.ok) return;
-      [this.#seen, this.#at] = [await response.json(), clock()];
+      const seen = await response.json();
+      if (askedAt < this.#askedAt) return;
+      [this.#seen, this.#at, this.#askedAt] = [seen, clock(), askedAt];
       this.#seen.cells.sort(worseOff);
     } finally {
-      this.#asking = false;
+      this.#asking.delete(url);
     }
   }
 }

@@ -50,8 +50,15 @@ function concernsOf(answering) {
     .sort((one, other) => one.rank - other.rank);
 }
 
+const surveyedCell = () => fleet.seen?.cells.find(({ cell }) => cell === watch.cell);
+
+/** A page may call only the servers that share a cell with its own. */
+const isNear = ({ cell }) => watch.sources.get(location.origin).view?.status.cells.some((held) => held.cell === cell);
+
 /** The class and the text of the worst thing that is true of the cell. */
 function badge(concerns, primary) {
+  const surveyed = surveyedCell();
+  if (!primary && surveyed?.serving && !isNear(surveyed)) return ["far", `served by ${surveyed.primary}; open it from the list of cells`];
   const outage = concerns.find(({ outage, name }) => outage && (!primary?.standing.serving || name === primary.name));
   if (outage || !primary?.standing.serving) return ["", outage?.text ?? "no primary in sight"];
   const dark = fleet.seen?.cells.filter(({ serving, cell }) => !serving && cell !== watch.cell) ?? [];
@@ -84,20 +91,19 @@ function showHealth({ servers, primary }) {
   document.title = `Cell ${watch.cell} · draftcell`;
 }
 
-/** A cell's link leads to its primary's page, unless this page's own server answers and knows the cell. */
+/** A cell's link leads to the page of a server that answers and holds it, and by choice to this page's own. */
 function showFleet() {
-  const { cells = [], urls } = fleet.seen ?? {};
+  const { cells = [], urls, holders } = fleet.seen ?? {};
   const home = watch.sources.get(location.origin);
   const name = (cell) => `${cell.station}, cell ${cell.cell}`;
   const found = cells.filter((cell) => name(cell).toLowerCase().includes($("station").value.trim().toLowerCase()));
   const rows = found.slice(0, WAITING_ROWS).map((cell) => {
-    const near = home.up && home.view.status.cells.some((held) => held.cell === cell.cell);
-    const url = near ? location.origin : (urls[cell.primary] ?? urls[cell.home]);
+    const url = home.up && isNear(cell) ? location.origin : (urls[cell.primary] ?? urls[holders[cell.cell]]);
     const link = element("a", name(cell));
     if (url) link.href = `${url}/?cell=${cell.cell}`;
-    const made = row("", cell.state, figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
+    const made = row("", url && cell.state !== "serving" ? cell.state : cell.note || cell.state, figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
     made.firstChild.append(link);
-    made.className = cell.serving ? "" : "down";
+    made.className = !cell.serving ? "down" : cell.note ? "degraded" : "";
     return made;
   });
   $("fleet").hidden = cells.length < 2;
@@ -190,9 +196,11 @@ function showEvents(events, failovers) {
 
 async function refresh() {
   const [asked, token] = [watch, sessionStorage.getItem("token")];
-  const allowed = await watch.poll(token);
+  const undenied = await watch.poll(token);
   if (asked !== watch) return;
-  $("sign-in").hidden = allowed;
+  // If servers differ, either the token or one of their secrets is old.
+  const allowed = undenied || watch.servers.some(({ up }) => up);
+  $("sign-in").hidden = undenied;
   document.querySelector("main").hidden = $("choice").hidden = $("pause").hidden = !allowed;
   if (!allowed) {
     $("health").className = "";
@@ -201,6 +209,9 @@ async function refresh() {
   }
   fleet.poll(watch.sources, token).catch(console.error);
   if (watch.cell !== null && fleet.seen?.cells.every(({ cell }) => cell !== watch.cell)) return choose(null);
+  // A server that is only spare may not know who leads.
+  const surveyed = surveyedCell();
+  if (!watch.primary && surveyed?.primary && isNear(surveyed)) watch.meet(surveyed.primary, fleet.seen.urls[surveyed.primary]);
   showHealth(watch);
   if (paused) return;
   showFleet();

@@ -22,11 +22,11 @@ export class Watch {
   save() {
     const sources = [...this.sources].filter(([, { samples }]) => samples);
     const past = ({ view: { status }, samples, events, phones }) => ({ view: { status }, name: status.name, samples, events, phones });
-    return { cell: this.cell, fleet: this.fleet, sources: sources.map(([url, source]) => [url, { ...past(source), before: source.before }]) };
+    return { cell: this.cell, fleet: this.fleet, led: this.#led, sources: sources.map(([url, source]) => [url, { ...past(source), before: source.before }]) };
   }
 
-  restore({ cell, fleet, sources }) {
-    [this.cell, this.fleet] = [cell, fleet];
+  restore({ cell, fleet, led = this.#led, sources }) {
+    [this.cell, this.fleet, this.#led] = [cell, fleet, led];
     for (const [url, source] of sources) this.sources.set(url, source);
   }
 
@@ -77,12 +77,14 @@ export class Watch {
     );
     source.phones = [...(source.before?.phones ?? []).filter(isRecent), ...phones];
     this.cell ??= view.cell;
+    for (const [name, url] of Object.entries(view.servers)) this.meet(name, url);
+  }
+
+  meet(name, url) {
     const names = [...this.sources.values()].map((known) => known.view?.status.name);
-    for (const [name, url] of Object.entries(view.servers)) {
-      // Behind a proxy that ends TLS, servers name their plain addresses, and the token must not go there.
-      const safe = url.startsWith("https:") || location.protocol !== "https:";
-      if (safe && !names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
-    }
+    // Behind a proxy that ends TLS, servers name their plain addresses, and the token must not go there.
+    const safe = url.startsWith("https:") || location.protocol !== "https:";
+    if (safe && !names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
   }
 
   /** Each server, with what it says of the cell. */
