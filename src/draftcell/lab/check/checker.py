@@ -48,6 +48,7 @@ class Checker:
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
+        self._cells = len(scenario.cells)
         self._homes = len({scenario.homes[cell] for cell in scenario.cells})
         self._has_cache = scenario.verifier.prefill_token_ms > 0
         self._caches = Caches(self.verdicts, scenario.verifiers, self.replies)
@@ -92,7 +93,7 @@ class Checker:
                 self._batches.add(event)
                 self.tally.batch(event)
                 if not (self._primaries.lend or self.waits.outages or self.waits.handovers):
-                    self._batches.at_home(event, self._homes)
+                    self._batches.at_home(event, min(self._homes + self.waits.moved_early, self._cells))
                 if self._has_cache:
                     self._primaries.add(event)
                     if not self._audited:
@@ -133,6 +134,8 @@ class Checker:
             case events.Model():
                 self._models.add(event)
                 self._primaries.lend |= self._models.several  # any verifier of a session's own model may check it
+            case events.Lead():
+                self._primaries.led(event)
             case events.Load():
                 self.loads.append(event)
             case events.Read():

@@ -151,6 +151,13 @@ class Model(Base):
     seed: int
 
 
+class Lead(Base):
+    """From now on, these other servers have the same model as the cell's primary, if it has one that is staying."""
+
+    cell: int
+    alike: list[int]
+
+
 class Read(Base):
     """A read of all that a cell has saved began."""
 
@@ -175,7 +182,7 @@ class Load(Base):
 
 
 OfPhone = Ask | Admit | Refuse | Wait | Ack | Leave | Move
-Event = Prefix | Posting | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Read | Stored | Load
+Event = Prefix | Posting | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Lead | Read | Stored | Load
 KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
 
 

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 from math import inf
 
-from draftcell.lab.check.events import KILLS, Batch, Shares
+from draftcell.lab.check.events import KILLS, Batch, Lead, Shares
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
@@ -21,6 +21,8 @@ class Primaries:
         self._verdicts = verdicts
         self._waits = waits
         self.lend = lend
+        self._pooled = lend
+        self._leads: dict[int, Lead] = {}
         self._replies = replies
         self._current: dict[int, int] = {}
         self._deposed_s: dict[tuple[int, int], float] = {}  # by cell and server
@@ -33,6 +35,9 @@ class Primaries:
 
     def shares(self, shares: Shares) -> None:
         self._epochs[shares.cell].add(shares.epoch)
+
+    def led(self, lead: Lead) -> None:
+        self._leads[lead.cell] = lead
 
     def shown(self, reply: Reply, t: float) -> None:
         self._acks.append((t, reply.session, reply.shown))
@@ -53,6 +58,8 @@ class Primaries:
                 self._verdicts.broken("bench", batch.t, f"server {batch.server} checked saved text of {reply}")
         for cell in () if self.lend else cells:
             self._note_checker(cell, batch)
+        for cell in () if self._pooled else cells & self._leads.keys():
+            self._judge_helper(self._leads[cell], batch)
 
     def finish(self, t: float) -> None:
         for cell, terms in self._terms.items():
@@ -75,6 +82,12 @@ class Primaries:
         left = (cell for moved_s, cell in reply.moves if behind or batch.t <= moved_s + RESUME_WITHIN_S)
         if not self.lend:
             self._checkers_of_moved[frozenset((reply.moves[0][1], reply.cell, *left))].add(batch.server)
+
+    def _judge_helper(self, lead: Lead, batch: Batch) -> None:
+        """With no lending, a session may go to another verifier only for a model that its primary lacks."""
+        if batch.server in lead.alike and batch.t > lead.t + RESUME_WITHIN_S and not self._may_be_behind(batch):
+            what = f"server {batch.server} checked cell {lead.cell}, whose primary had its model and no lending"
+            self._verdicts.broken("bench", batch.t, what)
 
     def _note_checker(self, cell: int, batch: Batch) -> None:
         current = self._current.get(cell)

@@ -14,7 +14,10 @@ SEAT_AT_RISK_S = 7.0
 
 
 class ShareTables:
-    """A phone and its shaper learn of a change at different moments, so a gap as short as a message's flight passes."""
+    """A phone and its shaper learn of a change at different moments, so a gap as short as a message's flight passes.
+
+    A reply may begin with one and end in one. All that lie between get no more than that together.
+    """
 
     def __init__(self, verdicts: Verdicts, waits: Waits, clock_slack_s: float) -> None:
         self._verdicts = verdicts
@@ -24,6 +27,7 @@ class ShareTables:
         self._epochs: dict[int, int] = {}
         self._admitted: dict[str, int] = {}  # phone to cell
         self._short_since_s: dict[str, float] = {}
+        self._gaps_s: dict[str, float] = {}  # since the first gap of each phone's reply
         self._owed_from_s: dict[str, float] = {}  # for phones that may lose the share they hold before they resume
 
     def apply(self, shares: Shares) -> None:
@@ -83,7 +87,8 @@ class ShareTables:
     def release(self, phone: int, t: float) -> None:
         name = str(phone)
         if name in self._short_since_s:
-            self._end_shortage(name, t)
+            self._end_shortage(name, t, last=True)
+        self._gaps_s.pop(name, None)
         self._admitted.pop(name, None)
         self._owed_from_s.pop(name, None)
 
@@ -93,8 +98,13 @@ class ShareTables:
     def _await(self, phone: str, cell: int, owed_from_s: float) -> None:
         (self._owed_from_s if self._holds(phone, cell) else self._short_since_s)[phone] = owed_from_s
 
-    def _end_shortage(self, phone: str, t: float) -> None:
+    def _end_shortage(self, phone: str, t: float, last: bool = False) -> None:
         since_s, cell = self._short_since_s.pop(phone), self._admitted[phone]
-        if t - max(since_s, self._waits.from_s) > self._grace_s:
-            what = f"admitted phone {phone} in cell {cell} had under 0.1% of the uplink for {t - since_s:.3f} s"
-            self._verdicts.broken("fair", since_s, what)
+        if (gap_s := t - max(since_s, self._waits.from_s)) <= 0:
+            return
+        gaps_s = self._gaps_s[phone] = self._gaps_s[phone] + gap_s if phone in self._gaps_s and not last else 0.0
+        what = f"admitted phone {phone} in cell {cell} had under 0.1% of the uplink"
+        if gap_s > self._grace_s:
+            self._verdicts.broken("fair", since_s, f"{what} for {t - since_s:.3f} s")
+        elif gaps_s > self._grace_s:
+            self._verdicts.broken("fair", since_s, f"{what} again and again, for {gaps_s:.3f} s of one reply")

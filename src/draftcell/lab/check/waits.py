@@ -68,12 +68,14 @@ class Waits:
         self, verdicts: Verdicts, cells: list[int], baseline: bool, clock_slack_s: float, from_s: float
     ) -> None:
         self.from_s = from_s
+        self.sooner_s: dict[int, float] = {}  # in place of that, for some cells
         self.outages: list[Outage] = []
         self.longest_s: defaultdict[int, float] = defaultdict(float)  # by cell
         self.longest_without_fault_s = 0.0
         self.excused = 0  # a baseline's waits of over 2 s
         self.takeovers: Counter[int] = Counter()  # these two by cell
         self.handovers: Counter[int] = Counter()
+        self.moved_early = 0  # cells that had changed primaries before the history began
         self._verdicts = verdicts
         self._cells = cells
         self._baseline = baseline
@@ -125,6 +127,8 @@ class Waits:
         if last:
             struck = any(each.earns_time and not each.powered and each.epoch == last for each in self._by_cell[cell])
             (self.takeovers if struck else self.handovers)[cell] += 1
+        else:
+            self.moved_early += epoch > 1
 
     def judge(self, reply: Reply, end_s: float, epoch: int = 0) -> None:
         """The reply's wait is over: new tokens came from `epoch`, the phone left or the run ended."""
@@ -159,7 +163,7 @@ class Waits:
             self.longest_s[reply.cell] = wait_s
         if wait_s > self.longest_without_fault_s and not interrupted:
             self.longest_without_fault_s = wait_s
-        if end_s <= deadline_s or end_s <= self.from_s + LONGEST_WAIT_S:
+        if end_s <= deadline_s or end_s <= self._counts_from_s(reply) + LONGEST_WAIT_S:
             return
         what = f"{reply} in cell {reply.cell} had waited {wait_s:.3f} s"
         if interrupted:
@@ -168,3 +172,7 @@ class Waits:
             self.excused += 1
         else:
             self._verdicts.broken("fair", end_s, what)
+
+    def _counts_from_s(self, reply: Reply) -> float:
+        cells = (reply.cell, *(left for _, left in reply.moves))
+        return max(self.sooner_s.get(cell, self.from_s) for cell in cells)
