@@ -145,4 +145,4 @@ After a stall of 10 s that was longer than any call lasts, so it never did, alth
 | Repeat a call after 15 s at most, which was tried with a first form of the next | 85, 110, 149 |
 | Wait that long only while a member that was asked still answers `/version` on its anchor. Chosen. | 85, 110, 140 |
 
-That question needs no quorum and no disk, and is sent only while the pace is slow. A member that answers it and yet holds a call is still waited for.
+That question needs no quorum and no disk, and is sent only while the pace is slow. A member that answered it and yet held a call was still waited for, [which was a bug](bugs/one-sick-etcd-member.md).

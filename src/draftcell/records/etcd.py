@@ -38,6 +38,8 @@ ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8
 CELLS_A_CALL = 100  # etcd takes 128 steps in a transaction
 NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
 NAMES |= {EDITION: "settings", RESTART: "restart"}
+# etcd keeps every old value until it is told not to, and takes no writes past 2 GiB. An erasure leaves about 4 kB.
+REVISIONS_KEPT, COMPACT_EVERY = 50_000, 500
 AGE_COUNTED_S = 30 * 86_400
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
@@ -64,6 +66,10 @@ class EtcdStore(Store):
     @property
     def site(self) -> str:
         return f"in etcd under {self._prefix}"
+
+    @property
+    def _member(self) -> EtcdMember:
+        return self._members[self._preferred % len(self._members)]
 
     async def reload(self, settings: RecordSettings) -> None:
         """Cells run on without etcd, so settings that it refuses would otherwise show only at the next failover."""
@@ -138,7 +144,7 @@ class EtcdStore(Store):
         same = self._equal(cell, "MOD", mod_revision=before.kvs[0].mod_revision if before.kvs else "0")
         put = _put(self._key(cell), new)
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, put], "failure": reads}
-        reply, tries = await self._call(transaction, expected, found.era)
+        reply, tries = await self._write(transaction, expected, found.era)
         if reply.succeeded:
             return True
         after = _record(reply).value()
@@ -162,7 +168,7 @@ class EtcdStore(Store):
         puts = [_put(self._erasure(erasure.hex())) for erasure in unpack(write.packed)]
         puts.append(_put(self._key(ERASURE_SUMS), write.sums))
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, *puts], "failure": reads}
-        return (await self._call(transaction, expected))[0].succeeded
+        return (await self._write(transaction, expected))[0].succeeded
 
     async def start_age(self, erasure: bytes) -> None:
         """By a lease that holds no key. A new leader or a restore starts it again, which only makes it seem younger."""
@@ -174,7 +180,7 @@ class EtcdStore(Store):
 
     async def _lease(self, call: str, erasure: bytes, **more: int) -> Lease:
         number = int.from_bytes(blake2b(self._prefix.encode() + erasure, digest_size=8).digest()) >> 1
-        return await self._members[self._preferred % len(self._members)].lease(call, {"ID": str(number), **more})
+        return await self._member.lease(call, {"ID": str(number), **more})
 
     async def probe(self, expected: Identity | None = None) -> None:
         never = self._equal(LINEAGE, "MOD", mod_revision="-1")
@@ -203,12 +209,23 @@ class EtcdStore(Store):
     def _equal(self, cell: int, target: str, **value: str) -> dict[str, str]:
         return {"key": self._key(cell), "target": target, "result": "EQUAL", **value}
 
+    async def _write(
+        self, transaction: Mapping[str, object], expected: Identity | None, era: int | None = None
+    ) -> tuple[Transaction, int]:
+        """Whoever makes a round revision compacts, so the fleet needs no agreement on that."""
+        reply, tries = await self._call(transaction, expected, era)
+        oldest = int(reply.header.revision) - REVISIONS_KEPT
+        if reply.succeeded and oldest > 0 and oldest % COMPACT_EVERY == 0:
+            self._member.compact(oldest)
+        return reply, tries
+
     async def _call(
         self, transaction: Mapping[str, object], expected: Identity | None, era: int | None = None
     ) -> tuple[Transaction, int]:
         """The first good answer and the number of tries made. Members are asked in turn, without giving up on any.
 
-        The next is asked only once an answer is late for this store, and each round is slower than the last.
+        The next is asked only once an answer is late for this store, and each round is slower than the last. The
+        store's pace may be that of one slow member, so in the first round the next member's own counts too.
         """
         loop, members, count = asyncio.get_running_loop(), self._members, len(self._members)
         first, tries, began = self._preferred, 0, loop.time()
@@ -221,7 +238,9 @@ class EtcdStore(Store):
         def awaited_s(pause_s: float) -> float:
             """A slow store's pace is no reason to wait for members that have died."""
             silent = (self._connections.silent(members[each].url, pause_s / 2) for each in asking.values())
-            return pause_s if self._pace.late_s <= pause_s or all(silent) else self._pace.late_s
+            store_s = pause_s if self._pace.late_s <= pause_s or all(silent) else self._pace.late_s
+            next_s = members[(first + tries) % count].late_s if tries < count else inf
+            return min(store_s, max(next_s, ASK_ANOTHER_AFTER_S))
 
         try:
             while left_s() > 0 and not (tries >= count and _most_are_other(reasons, count)):

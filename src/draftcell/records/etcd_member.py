@@ -7,6 +7,7 @@ import ssl
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
 
 import msgspec
 from msgspec import Struct
@@ -21,7 +22,9 @@ HEADERS = {"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"
 LOGIN_WITHIN_S = 30.0  # etcd goes on hashing a password whose caller has given up
 SHARED_LOGIN_S = 10.0  # how long after it began a login at one member serves for the others
 PROMPT_S = 0.5
-REST = 8  # times as long as a failed login took, at most
+COMPARE_AFTER_S = 0.25  # of waiting for another member's login, and twice as long each further time
+TIMED_FOR_S = 15.0  # after which a member that has not been asked may have become quick
+REST = 8  # times as long as a failed login or a slow call took, before another such is risked
 ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 UNAVAILABLE = "HTTP 503"  # as in an election
@@ -65,6 +68,7 @@ class Step(Struct):
 
 class Header(Struct):
     cluster_id: str
+    revision: str = "0"
 
 
 class Transaction(Struct):
@@ -89,6 +93,7 @@ class EtcdCredentials:
     account: dict[str, str] | None
     login: "asyncio.Task[str] | None" = None  # the last at any member, which gives a token
     login_at: float = 0.0
+    login_by: "EtcdMember | None" = None
     rest_until: float = 0.0  # after a login that failed, for longer the longer it took
     eras: dict[str, int] = field(default_factory=dict)  # by token, the last in which etcd gave or took it
 
@@ -111,8 +116,15 @@ class EtcdMember:
         self._pool = Pool(connections, self.url)
         self._login: asyncio.Task[str] | None = None
         self._spent = ""  # the last token that was given up
-        self._calls: set[asyncio.Task[Transaction | str]] = set()
+        self._calls: set[asyncio.Task[object]] = set()
+        self._asked_at, self._took_s = -inf, inf  # its last call, which takes for ever until it succeeds
         self.use(credentials, token)
+
+    @property
+    def late_s(self) -> float:
+        """A call that another member has held for this long is worth sending here, whatever the store's pace."""
+        lapses_at = self._asked_at + TIMED_FOR_S + (REST * self._took_s if self._took_s < inf else 0)
+        return 3 * self._took_s if asyncio.get_running_loop().time() < lapses_at else 0.0
 
     def use(self, credentials: EtcdCredentials, token: str) -> None:
         """With no token, the next call logs in afresh."""
@@ -130,6 +142,7 @@ class EtcdMember:
             if self._login is None or self._login.done():
                 self._login = asyncio.create_task(self._log_in())
             if reason := await asyncio.shield(self._login):
+                self._asked_at, self._took_s = asyncio.get_running_loop().time(), inf
                 return reason
         # Shielded too, so that a late answer shows the pace, and a token that hangs is found out.
         self._calls.add(call := asyncio.create_task(self._transact(transaction, era)))
@@ -139,6 +152,7 @@ class EtcdMember:
         finally:
             if call in self._pool.waiting:  # so it has not been sent
                 call.cancel()
+                self._asked_at = -inf
 
     async def lease(self, call: str, body: Mapping[str, object]) -> Lease:
         """An empty one if anything goes wrong. It follows a transaction, which has logged in."""
@@ -148,20 +162,31 @@ class EtcdMember:
         except (*FAILURES, StoreError, msgspec.MsgspecError):
             return Lease()
 
+    def compact(self, revision: int) -> None:
+        """Drop the values that were replaced before it. Nobody waits, and a later call makes up for one that fails."""
+
+        async def post() -> None:
+            with suppress(*FAILURES, StoreError):
+                await self._post("kv/compaction", {"revision": str(revision)}, LONGEST_CALL_S, self._token)
+
+        self._calls.add(call := asyncio.create_task(post()))
+        call.add_done_callback(self._calls.discard)
+
     def close(self) -> None:
         for task in filter(None, (self._login, *self._calls)):
             task.cancel()
         self._pool.empty()
 
     async def _transact(self, transaction: Mapping[str, object], era: int | None) -> Transaction | str:
-        token = self._token
+        token, loop = self._token, asyncio.get_running_loop()
+        self._asked_at, self._took_s = (began := loop.time()), inf
         try:
             data, era = await self._post("kv/txn", transaction, LONGEST_CALL_S, token, era)
-            self._credentials.eras[token] = era
+            self._credentials.eras[token], self._took_s = era, loop.time() - began
             return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
             if token and await self._may_be_the_token(token, error) and token == self._token:
-                self._token, self._spent = "", token
+                self._token, self._spent, self._asked_at = "", token, -inf
                 self._credentials.eras.pop(token, None)
             return _explain(error)
 
@@ -177,20 +202,44 @@ class EtcdMember:
         with suppress(StoreError):  # a refusal shows as well that it runs
             await self._post("maintenance/status", {}, within_s)
 
+    async def _follows_log(self, within_s: float) -> bool:
+        """etcd refuses a read with no token only after it has caught up with the log, which a stalled disk prevents."""
+        try:
+            async with asyncio.timeout(within_s):
+                await self._post("kv/range", {"key": "AA==", "count_only": True}, within_s)
+        except (*FAILURES, StoreError) as error:
+            return str(error).startswith("HTTP 4")
+        return True
+
+    async def _outruns(self, other: "EtcdMember | None") -> bool:
+        """If so, the other's login is held up by its own fault, and not by a crowd that one more would add to."""
+        loop = asyncio.get_running_loop()
+        began = loop.time()
+        if other is None or other is self or not await self._follows_log(TRY_FOR_S):
+            return False
+        return not await other._follows_log(max(PROMPT_S, 3 * (loop.time() - began)))
+
     async def _log_in(self) -> str:
         """Why it failed, if it did. The member that answers first does the hashing, which spreads a fleet's logins."""
         credentials, loop = self._credentials, asyncio.get_running_loop()
+        pause_s, outrun = COMPARE_AFTER_S, None
         try:
             await self._greet(self._pace.patience_s)
             while not self._token and credentials is self._credentials:
                 login, left_s = credentials.login, credentials.login_at + SHARED_LOGIN_S - loop.time()
-                if login and left_s > 0 and not login.done():
-                    await asyncio.wait([login], timeout=left_s)
-                elif login and left_s > 0 and _token_from(login) not in ("", self._spent):
+                rest_s = credentials.rest_until - loop.time()
+                if login and left_s > 0 and _token_from(login) not in ("", self._spent):
                     self._token = login.result()
-                elif loop.time() < credentials.rest_until:
-                    await asyncio.sleep(credentials.rest_until - loop.time())
+                elif login and login is not outrun and (rest_s if login.done() else left_s) > 0:
+                    if login.done():
+                        await asyncio.sleep(min(rest_s, pause_s))
+                    else:
+                        await asyncio.wait([login], timeout=min(left_s, pause_s))
+                    if not _token_from(login) and await self._outruns(credentials.login_by):
+                        outrun = login
+                    pause_s *= 2
                 else:
+                    credentials.login_by, credentials.rest_until = self, 0.0
                     credentials.login, credentials.login_at = loop.create_task(self._authenticate()), loop.time()
                     self._token = await credentials.login
                     break
@@ -204,7 +253,9 @@ class EtcdMember:
         try:
             reply, era = await self._post("auth/authenticate", credentials.account or {}, LOGIN_WITHIN_S)
         except (*FAILURES, StoreError):
-            credentials.rest_until = loop.time() + random.uniform(0, min(REST * (loop.time() - began), LOGIN_WITHIN_S))
+            if credentials.login_by is self:
+                rest_s = random.uniform(0, min(REST * (loop.time() - began), LOGIN_WITHIN_S))
+                credentials.rest_until = loop.time() + rest_s
             raise
         token = msgspec.json.decode(reply, type=Login).token
         credentials.eras[token] = era
@@ -244,7 +295,7 @@ class EtcdMember:
 
 
 def _token_from(login: "asyncio.Task[str]") -> str:
-    return "" if login.cancelled() or login.exception() else login.result()
+    return "" if not login.done() or login.cancelled() or login.exception() else login.result()
 
 
 def _explain(error: Exception) -> str:
