@@ -31,4 +31,13 @@ A server that is killed can lose the lines of its last few milliseconds.
 The standard library's `QueueHandler` covers only logging. Its listener also writes through `sys.stderr`, whose lock it then holds, so a warning on the loop or the exit would wait after all.
 Making the descriptor non-blocking would change it for every process that shares it, and does nothing for a file on a stalled disk.
 
-Native code that writes to descriptor 2 itself can still block. A pipe to a thread of our own would cover that, but would lose the last words of a process that aborts. `--history` is still written from the loop: it is for the checker, which needs every line of a killed server.
+`--history` is still written from the loop: it is for the checker, which needs every line of a killed server.
+
+## Native code
+
+A model's libraries and a plug-in's children write to descriptors 1 and 2 themselves, and could still block. Before a server loads any model but the stand-in, it now puts a pipe in the place of each.
+A small process empties that into the same kind of queue, and ends after its last writer. The server's own lines still go straight out.
+
+A thread of our own would lose the last words of an abort, and could not run while the writer holds the GIL. Opening the stream again as non-blocking works for a pipe, but not for the socket that systemd gives.
+
+That costs two idle processes, whose memory I did not measure. A supervisor that kills them along with an aborted server can lose its last words. The tests are in `tests/ops/test_native_writes.py`.

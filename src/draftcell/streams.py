@@ -4,6 +4,7 @@ import atexit
 import io
 import os
 import select
+import signal
 import sys
 import threading
 from contextlib import suppress
@@ -12,6 +13,7 @@ from typing import Any, Literal
 
 NAMES = ("stdin", "stdout", "stderr")
 MOST_WAITING = 10_000  # writes, which are usually lines
+RELAYED_BYTES = 4096  # in one write
 LAST_WORDS_S = 2.0  # that a process which is ending waits for its log
 
 
@@ -27,7 +29,7 @@ class _Backlog(io.RawIOBase):
     """Owns what is yet to be written to one stream, and the thread that waits for it. What does not fit is dropped."""
 
     def __init__(self, file: int) -> None:
-        self._file = file
+        self._file = self.target = file
         self._waiting: SimpleQueue[bytes | threading.Event] = SimpleQueue()
         self._dropped = 0
         threading.Thread(target=self._pass_on, name="log", daemon=True).start()
@@ -64,8 +66,8 @@ class _Backlog(io.RawIOBase):
     def _write_all(self, data: bytes) -> None:
         with suppress(OSError):  # nobody reads it any more, or its disk is full
             while data:
-                select.select([], [self._file], [])  # another process may have made the stream non-blocking
-                data = data[os.write(self._file, data) :]
+                select.select([], [self.target], [])  # another process may have made the stream non-blocking
+                data = data[os.write(self.target, data) :]
 
 
 _backlogs: dict[int, _Backlog] = {}
@@ -79,7 +81,40 @@ def never_wait_for(name: Literal["stdout", "stderr"]) -> None:
         atexit.register(backlog.finish)
 
 
+def relay_native_writes() -> None:
+    """From now on a process takes all that native code and children write to the streams that are not waited for.
+
+    A thread would not do: it dies with the last words of an abort, and native code may hold the GIL as it writes.
+    """
+    import subprocess
+
+    for file, backlog in _backlogs.items():
+        if backlog.target == file:
+            reading, writing = os.pipe()
+            command = sys.executable, "-I", "-S", __file__
+            subprocess.run(command, stdin=reading, stdout=file, stderr=file, start_new_session=True, check=True)
+            backlog.target = os.dup(file)
+            os.dup2(writing, file)
+            os.close(reading)
+            os.close(writing)
+
+
 def finish_log() -> None:
-    """Call before ending the process without Python's usual exit."""
-    for backlog in _backlogs.values():
+    """Call before ending or replacing the process without Python's usual exit."""
+    for file, backlog in _backlogs.items():
         backlog.finish()
+        os.dup2(backlog.target, file)
+
+
+def _relay() -> None:
+    """It is nobody's child, and ends once every writer has."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    if not os.fork():
+        backlog = _Backlog(1)
+        while data := os.read(0, RELAYED_BYTES):
+            backlog.write(data)
+        backlog.finish()
+
+
+if __name__ == "__main__":
+    _relay()

@@ -14,6 +14,7 @@ from draftcell.protocol.workers import MOST_WORKERS
 with authorities_hidden():
     from draftcell.server.config import Launch
     from draftcell.server.start import run_server
+from draftcell.streams import never_wait_for
 
 EXIT_WITHIN_S = 1.0
 
@@ -32,7 +33,7 @@ def serve(
 
     Example: `draftcell serve --fleet fleet.toml --name kenton --data /var/lib/draftcell`
 
-    SIGTERM drains the server and then stops it. SIGHUP reloads the fleet file.
+    SIGTERM drains the server and then stops it. SIGHUP does what `draftcell reload` does, for this server.
 
     Parameters
     ----------
@@ -55,6 +56,7 @@ def serve(
     if not all(detours.values()):
         raise UserError("--via takes PEER=HOST:PORT")
     prepare()
+    never_wait_for("stdout")
 
     async def run() -> None:
         await run_server(Launch(fleet, name, data, listen, history, detours, workers))

@@ -16,12 +16,13 @@ from msgspec import Struct
 from draftcell.disk.files import write_durably
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
-from draftcell.models.load import PLUGIN, load_verifier, try_engine
+from draftcell.models.load import PLUGIN, STAND_IN, load_verifier, try_engine
 from draftcell.models.plugin.identity import files_of, identity
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.ports import Clock
 from draftcell.records.lineage import decoded
 from draftcell.settings import ModelSettings
+from draftcell.streams import relay_native_writes
 
 if TYPE_CHECKING:
     from draftcell.models.plugin.verifier import PluginVerifier
@@ -46,6 +47,8 @@ class TrialRecord:
 
     async def load_verifier(self, settings: ModelSettings, clock: Clock, server: str) -> Verifier:
         """One that may serve."""
+        if settings.name != STAND_IN:
+            relay_native_writes()
         if settings.absent or not settings.name.startswith(PLUGIN):
             return load_verifier(settings, clock, server)
         files = files_of(settings.name)
