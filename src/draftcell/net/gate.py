@@ -18,7 +18,9 @@ ACCEPTS_IN_A_FLOOD = 128
 
 
 def listening_socket(host: str, port: int, shared: bool = False) -> socket.socket:
-    """`::` takes both kinds of address. A name that has both stands for its IPv4 address."""
+    """`::` takes each kind of address that the machine has. A name that has both stands for its IPv4 address."""
+    if host == "::" and not socket.has_dualstack_ipv6():
+        host = "0.0.0.0"
     try:
         family, *_, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM), key=lambda info: info[0])
         return socket.create_server(address, family=family, reuse_port=shared, dualstack_ipv6=address[0] == "::")
