@@ -5,3 +5,4 @@ started. It holds no cell, and has what the workers share: the verifier, the thr
 """
 
 WORKER = f"{__name__}.worker"
+DAMAGED = 74  # the exit status of a worker that must start again on what is sound

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from draftcell.errors import UserError
 from draftcell.replication.context import logger
@@ -29,8 +29,8 @@ class Crew:
         self._desks = desks
 
     async def start(self) -> None:
-        await asyncio.gather(*(life.start() for life in self.lives))
-        await asyncio.gather(*(life.open(self._desks) for life in self.lives))
+        await asyncio.gather(*(_unless_damaged(life, life.start()) for life in self.lives))
+        await asyncio.gather(*(_unless_damaged(life, life.open(self._desks)) for life in self.lives))
 
     def ready(self) -> list[Life]:
         return [life for life in self.lives if life.ready]
@@ -79,7 +79,7 @@ class Crew:
                 await life.open(self._desks)
                 failures = 0
             except UserError as error:
-                if not life.outdated:
+                if not (life.outdated or await life.found_damage()):
                     logger.error("%s: worker %d did not start: %s", self._name, number, error)
                     if (failures := failures + 1) == MOST_FAILED_STARTS:
                         raise
@@ -107,3 +107,12 @@ class Crew:
         for life in self.lives:
             life.process.kill()
             life.process.wait()
+
+
+async def _unless_damaged(life: Life, step: Awaitable[None]) -> None:
+    """Damage fails no start. A server without workers, too, starts again as often as it finds some."""
+    try:
+        await step
+    except UserError:
+        if not await life.found_damage():
+            raise

@@ -15,7 +15,7 @@ from draftcell.errors import UserError
 from draftcell.net.rider_keys import KeysInUse
 from draftcell.protocol.phone import File, Request
 from draftcell.server.front.wire import encode
-from draftcell.server.hub import WORKER
+from draftcell.server.hub import DAMAGED, WORKER
 from draftcell.server.hub.channel import Channel
 from draftcell.server.hub.peer_links import HeldLinks
 from draftcell.server.hub.reader import Declared, pieces_of
@@ -89,6 +89,13 @@ class Life:
             if self.channel.closed.is_set():
                 return None
             raise
+
+    async def found_damage(self) -> bool:
+        """Whether it has ended for that."""
+        if not self.channel.closed.is_set():
+            return False
+        self.process.kill()
+        return await asyncio.to_thread(self.process.wait) == DAMAGED
 
     async def bury(self) -> None:
         """Return once it and its writer have gone, so that neither can touch a file that the next worker has opened."""

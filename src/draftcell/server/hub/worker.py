@@ -34,6 +34,7 @@ from draftcell.server.config import Config
 from draftcell.server.front.port import SILENT_S, FrontEnd, attach
 from draftcell.server.front.process import main
 from draftcell.server.front.wire import encode
+from draftcell.server.hub import DAMAGED
 from draftcell.server.hub.brief import Brief
 from draftcell.server.hub.channel import Channel, WaitingChannel
 from draftcell.server.hub.peer_links import PassedLink
@@ -111,7 +112,7 @@ class Worker:
         binding.resume(brief.lineage, brief.expected)
         stack.push_async_callback((records := CellRecords(store, binding)).close)
         part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
-        stack.callback((disk := DataFolder(launch.data, fleet.retention_s, _end, part)).close)
+        stack.callback((disk := DataFolder(launch.data, fleet.retention_s, partial(_end, DAMAGED), part)).close)
         holdings = process.Holdings(self._verifier, store, binding, records, disk, parent)
         self._node = process.start_node(config, clock, holdings, self._obey, stack, None, (brief.workers, brief.number))
         self._reloader = process.follow_files(config, self._node, store, parent, stack)
@@ -213,10 +214,10 @@ class Worker:
         run(callback)
 
 
-def _end() -> None:
+def _end(status: int = 0) -> None:
     """The parent starts another."""
     finish_log()
-    os._exit(0)
+    os._exit(status)
 
 
 async def run(*sockets: socket.socket) -> None:
