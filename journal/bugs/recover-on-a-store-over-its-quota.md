@@ -1,6 +1,6 @@
 # With etcd over its quota, `recover` stopped a cell that was being served
 
-State: fixed
+State: partly fixed
 
 Found by: the second tester of the operator's tools
 
@@ -24,4 +24,11 @@ With SQLite the probe writes a row and rolls it back. At first it returned befor
 
 ## What it cost
 
-Each server's probe, one in 4 s, now goes through etcd's log. A quota that trips within those 4 s before a `recover` can still stop the cell until it is freed.
+Each server's probe, one in 4 s, now goes through etcd's log.
+
+## A quota that had only just tripped
+
+One that tripped in the 4 s before a `recover` still stopped the cell. A serving primary now probes again when it is asked, and does nothing if that fails. The command repeats its call anyway. That costs it one round trip to the store.
+`tests/sim/test_recover_over_quota.py` shows it.
+
+A store that fails between that probe and the claim, a few round trips later, still stops the cell, as it would in any failover. Closing that needs a primary that serves while it takes a census, which I did not build.

@@ -201,7 +201,18 @@ def _json(value: object) -> web.Response:
 
 
 def _recover(node: Node, request: web.Request) -> None:
-    node.recover(_cell(request), request.query.getall("without", ()))
+    recover(node, _cell(request), request.query.getall("without", []))
+
+
+def recover(node: Node, number: int, without: list[str]) -> None:
+    """A primary that steps down needs a write to serve again, and its last probe of the store may be seconds old."""
+    cell = node.cells.get(number)
+
+    def probed(failure: str) -> None:
+        if not failure and node.cells.get(number) is cell:
+            node.recover(number, without)
+
+    node.records.probe(probed) if cell is not None and cell.serving else probed("")
 
 
 def _cell(request: web.Request) -> int:
