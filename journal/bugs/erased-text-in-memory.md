@@ -54,7 +54,14 @@ A denied phone can get no answer, and revoking usually comes before erasing. So 
 ## What is left
 
 Freed memory is not overwritten, and that includes freed slots of a KV cache. What a plug-in's own code keeps after `forget` is up to it.
-A gateway that reaches no server keeps its text until it is too old. An app's own `Client` forgets only when it calls `forget_erased`.
+An app's own `Client` forgets only when it calls `forget_erased`.
+
+## A gateway that reaches no server
+
+It kept its responses for 15 minutes, even if `retention_s` was shorter. It now goes by the last answer that it had, as its phones already did.
+
+It cannot let go of erased text any sooner. Take two histories in which its link is cut for ten minutes. In one, its rider is erased just after the cut, and in the other nobody is. The gateway sees the same in both.
+Dropping the text within a minute loses, in the second, a response that it promised to keep. So it keeps the text, and uses none until a cell has answered.
 
 ## The tests
 

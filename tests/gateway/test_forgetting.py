@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from types import SimpleNamespace
 
 import openai
 import pytest
@@ -9,6 +10,7 @@ from client.stub_cell import in_loop
 from gateway.test_gateway import serving
 from heap import holders, outside_the_package
 
+from draftcell.client import ClientError
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.responses import memory
 from draftcell.protocol import phone as wire
@@ -97,3 +99,24 @@ async def test_an_idle_gateway_lets_go_of_the_text_and_then_asks_no_more(monkeyp
                 await asyncio.sleep(0.02)
         assert not gateway._pool.holding_text()
         await assert_gone(sdk, first)
+
+
+@in_loop
+async def test_a_gateway_that_reaches_no_server_keeps_text_for_the_last_retention_that_it_heard_of(monkeypatch):
+    class Phone:
+        async def forget_erased(self):
+            held.append(list(kept.entries))
+            clock.now += 20
+            if len(held) > 1:
+                raise ClientError("no primary")
+            return wire.Kept(1, 50, ())
+
+    kept, held, clock = memory.Memory(), [], SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(memory, "ENQUIRE_EVERY_S", 0)
+    monkeypatch.setattr(memory, "time", clock)
+    kept.keep("first", memory.Entry(b"A private question", 0, frozenset({(Phone(), ())})))
+    forgetting = asyncio.create_task(kept.keep_forgetting(list))
+    for _ in range(200):
+        await asyncio.sleep(0)
+    forgetting.cancel()
+    assert held == [["first"]] * 3 and not kept.entries

@@ -54,11 +54,12 @@ class Memory:
             self._forget(next(iter(self.entries)))
 
     async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
-        """The phones forget too, as they ask. While the cell is out of reach, entries only grow old."""
+        """The phones forget too, as they ask. While the cell is out of reach, its last answer counts."""
+        answers: dict[Client, Kept] = {}
         while True:
             await asyncio.sleep(ENQUIRE_EVERY_S)
             phones = {phone for entry in self.entries.values() for phone, _ in entry.origins}.union(holding_text())
-            answers: dict[Client, Kept] = {}
+            answers = {phone: kept for phone, kept in answers.items() if phone in phones and kept != NOTHING_KEPT}
             with suppress(ClientError):
                 await _enquire(phones, answers)
             for key in [key for key, entry in self.entries.items() if not entry.lives(answers)]:
