@@ -22,6 +22,18 @@ groups:
         annotations:
           summary: "A phone in cell {{ $labels.cell }} went without a token for more than the promised 2 s."
 
+      - alert: DraftcellLateFailover
+        expr: max by (cell) (draftcell_outage_seconds) >= 5
+        labels: { severity: page }
+        annotations:
+          summary: "Cell {{ $labels.cell }} went unserved for more than the promised 5 s. Read its new primary's log."
+
+      - alert: DraftcellTextsDiffer
+        expr: draftcell_concern{cause="texts"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} found two texts for one reply, so an engine is not deterministic."
+
       - alert: DraftcellSharesBroken
         expr: >
           max by (cell) (draftcell_uplink_allotted_ratio) > 1
@@ -47,14 +59,14 @@ groups:
   - name: draftcell risks
     rules:
       - alert: DraftcellNoFailover
-        expr: draftcell_concern{cause=~"records|secrets"} == 1
+        expr: draftcell_concern{cause=~"records|secrets|engine"} == 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "The next failover of {{ $labels.instance }} would fail ({{ $labels.cause }}). See `draftcell status`."
 
       - alert: DraftcellFailoverAtRisk
-        expr: draftcell_concern{cause=~"texts|stalls|settings|unreached|peer|shaper|room|spare_links|round_trip|disk_space|damage"} == 1
+        expr: draftcell_concern{cause=~"stalls|settings|unreached|peer|site|shaper|room|spare_links|round_trip|disk_space|damage"} == 1
         for: 2m
         labels: { severity: ticket }
         annotations:

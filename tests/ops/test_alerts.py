@@ -5,6 +5,7 @@ import re
 import resource
 import secrets
 import signal
+import time
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -115,6 +116,7 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
 
         # No server breaks this promise, so one real value is changed.
         recording.hold(0.25, "SharesBroken", edit=lambda real: {n: v + 2 * ("allotted" in n) for n, v in real.items()})
+        recording.hold(0.25, "TextsDiffer", edit=lambda real: {n: v + ('"texts"' in n) for n, v in real.items()})
 
         links.enter_context(RawLink(home.port, fleet.tls)).say(Hello(VERSION, 0, "no token"))
         recording.wait_for('draftcell_concern{cause="denials"')
@@ -160,11 +162,14 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         for name in "ab":
             fleet.kill(name)
         recording.hold(1, "CellVanished")
-        for name in "ab":
-            fleet.start(name)
+        fleet.start("a")
+        until(lambda: fleet.cell("a"))
+        time.sleep(7)
+        fleet.start("b")
         until(lambda: fleet.cell("a") and fleet.cell("b"))
         recording.wait_for('draftcell_concern{cause="doubt"')
-        recording.hold(3, "InDoubt", "CertificateEnding")
+        recording.wait_for("draftcell_outage_seconds", 5)
+        recording.hold(3, "InDoubt", "CertificateEnding", "LateFailover")
         assert fleet.run("recover", "--without", "c").returncode == 0
         until(lambda: fleet.cell("a").get("serving") or fleet.cell("b").get("serving"))
         for name in "ab":

@@ -33,6 +33,7 @@ HEALTHY = {
     'draftcell_standbys{cell="7"}': "2x14 1 2x4",
     'draftcell_standbys_wanted{cell="7"}': "2x20",
     'draftcell_longest_wait_seconds{cell="7"}': "2x20",
+    'draftcell_outage_seconds{cell="7"}': "0x14 4 0x4",
     'draftcell_longest_unanswered_seconds{cell="7"}': "1x14 12 1x4",
     'draftcell_uplink_allotted_ratio{cell="7"}': "1x20",
     'draftcell_uplink_smallest_share_ratio{cell="7"}': "0.001x20",
@@ -44,7 +45,7 @@ HEALTHY = {
     'draftcell_save_seconds_bucket{cell="7",le="+Inf"}': "0+1001x20",
 }
 RISKS = ("stalls", "settings", "unreached", "peer", "shaper", "room", "spare_links", "round_trip", "disk_space")
-RISKS += ("damage", "texts")
+RISKS += ("damage", "site")
 # The alert, the start of the names of the series that differ, and their values.
 TROUBLES = [
     ("CellNotServed", "draftcell_serving", "1x17 0x2"),
@@ -52,6 +53,9 @@ TROUBLES = [
     ("LongWait", "draftcell_longest_wait_seconds", "1x19 2.1"),
     ("SharesBroken", "draftcell_uplink_allotted_ratio", "1x19 1.001"),
     ("SharesBroken", "draftcell_uplink_smallest_share_ratio", "0.001x19 0.0009"),
+    ("LateFailover", "draftcell_outage_seconds", "0x19 5"),
+    ("TextsDiffer", 'draftcell_concern{cause="texts"', "0x19 1"),
+    ("NoFailover", 'draftcell_concern{cause="engine"', "0x17 1x2"),
     ("Unhealthy", "draftcell_healthy", "1x18 0 0"),
     ("ServerDown", "up", "1x17 0x2"),
     ("CrashLoop", "process_start_time_seconds", "5x17 6 7 8"),

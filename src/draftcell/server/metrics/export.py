@@ -69,6 +69,7 @@ HELP = {
     "request_generation_tokens": "The length of finished replies.",
     "save_seconds": "From a batch's commit until every copy has synced it.",
     "longest_wait_seconds": "The longest that a session has waited for an ack in the last minute.",
+    "outage_seconds": "How long, at least, the cell was not served before this server took it in the last minute.",
     "uplink_allotted_ratio": "The sum of the shares.",
     "uplink_smallest_share_ratio": "The smallest share of a seated phone.",
     "uplink_largest_share_ratio": "The largest share of a seated phone.",
@@ -128,6 +129,7 @@ class Exporter(Collector):
             if cell.meter.tokens or not cell.replica.spare:
                 yield from _work(cell, labels)
                 yield "longest_wait_seconds", labels, self._live.longest_wait_s(cell)
+                yield "outage_seconds", labels, self._live.outages.longest_s(cell.settings.id)
             yield from _leading(cell, labels)
 
 

@@ -15,6 +15,7 @@ from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.replication.context import logger
 from draftcell.replication.primary import Primary
+from draftcell.server.metrics.outages import Outages
 
 SAMPLE_EVERY_S = 1.0
 PAUSED_S = 2 * SAMPLE_EVERY_S
@@ -114,6 +115,7 @@ class Live(logging.Handler):
         self._takeovers: dict[int, Event] = {}  # the last of each cell, which outlasts the other events
         self._seconds: dict[int, deque[Second]] = {}  # by cell: those in which it surely led, in any epoch
         self._terms: dict[int, Term] = {}
+        self.outages = Outages()
         self._sampled_at = self._steady_until = 0.0
 
     def emit(self, record: logging.LogRecord) -> None:
@@ -136,6 +138,7 @@ class Live(logging.Handler):
         cells, now = self._node.cells, self._time()
         self._steady_until = now + PAUSED_S if now < self._sampled_at + PAUSED_S else now
         self._sampled_at = now
+        self.outages.sample(cells, now)
         self._seconds = {number: self._seconds.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
         before, self._terms = self._terms, {}
         for number, cell in cells.items():
