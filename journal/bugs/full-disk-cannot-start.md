@@ -56,4 +56,4 @@ Since the folder [left SQLite](../frames.md), a start writes nothing. So a full 
 On a full tmpfs, a folder with a bad bit and no index gave 299 of its 300 sessions. The tests are now in `tests/disk/test_full_disk.py`, and none is expected to fail.
 
 The first start after an upgrade still needs room, to convert the folder. It says so and loses nothing, and its cells go on without it as they do without a dead server.
-A fix would convert the folder in memory, for a case that the upgrade's steps already rule out. `test_an_old_folder_on_a_full_disk_gives_its_sessions` in `tests/disk/test_steps.py` is expected to fail.
+A fix would convert the folder in memory, which has not been tried, for a case that the upgrade's steps already rule out. `test_an_old_folder_on_a_full_disk_gives_its_sessions` in `tests/disk/test_steps.py` is expected to fail.

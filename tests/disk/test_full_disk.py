@@ -8,7 +8,20 @@ from contextlib import ExitStack, closing, contextmanager
 
 import psutil
 import pytest
-from folders import RECORD, everything, file_of, fill, no_restart, opened, piece, reopened, synced, take
+from folders import (
+    RECORD,
+    everything,
+    expire,
+    file_of,
+    files_bytes,
+    fill,
+    no_restart,
+    opened,
+    piece,
+    reopened,
+    synced,
+    take,
+)
 from real_fleet import contents, first_tokens, real_fleet, resumed, until
 
 from draftcell.client import Request
@@ -109,6 +122,23 @@ def test_the_copy_is_stalled_until_there_is_room_and_then_goes_on(crashed, monke
 
     asyncio.run(run())
     assert reopened(crashed) == WHOLE | {piece(999).session: piece(999)}
+
+
+KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-disk-keeps-expired-text.md")
+
+
+@pytest.mark.parametrize("most_bytes", [resource.RLIM_INFINITY, pytest.param(NO_ROOM_AT_ALL, marks=KEPT)])
+def test_expired_text_leaves_the_files(crashed, most_bytes):
+    async def run():
+        async with opened(crashed) as (folder, copy):
+            with full(most_bytes):
+                expire(copy, 600)
+                copy.save([])
+                while copy.synced < copy.written and not folder.problem:
+                    await asyncio.sleep(0.01)
+                return b"<prompt " in files_bytes(crashed)
+
+    assert not asyncio.run(run())
 
 
 @pytest.mark.cluster
