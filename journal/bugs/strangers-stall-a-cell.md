@@ -24,6 +24,18 @@ strangers, the oldest gave way. That is always the weak phone, whose `Hello` tak
 A flood from very many addresses, or from behind the phones' own, can still delay or push out new links. Nothing tells it from phones before a token is shown. It cannot stall seated phones with handshakes.
 A test that is expected to fail shows the second case.
 
+## Why the rest cannot be fixed
+
+**A flood from the phones' own address.** A weak phone's link says nothing for a second or more. A flooder can open any number of links that send the same bytes at the same times, and then never show a token.
+A server with room for N strangers must drop one of N + 1 before any has differed, and in some history that one was the phone. More room only raises the rate that is needed, which is now 2,048 links in the time of one `Hello`.
+Only the radio knows which device sent what. One that gives each device its own address gets the rule above.
+
+**A feigned weak signal.** A phone that holds each message back looks, byte for byte, like one whose signal is weak. The weak one needs its larger share to resume in 5 s, so the other gets it too.
+That is [twelve seats at most](../thin-uplinks.md). It costs newcomers their seats, and no admitted phone its 0.1%.
+
+**A phone that leaves and returns.** It sends what a rider sends who has come out of a tunnel, and that rider's session is owed its 5 s. So its prefill is urgent, [within its own account](../lucky-draws.md).
+`tests/sim/test_coming_and_going.py` checks that the others keep their 2 s.
+
 ## The test
 
 `tests/net/test_strangers.py` counts the hellos that are answered in each turn, under both of aiofastnet's TLS engines, and checks who gives way.

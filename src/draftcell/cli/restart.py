@@ -52,7 +52,7 @@ def restart(
     afresh: bool = False,
     timeout_s: Seconds = WHOLE_WITHIN_S,
 ) -> None:
-    """Restart the servers in groups that share no cell. Each drains first, so phones see only handovers.
+    """Restart the servers in groups that share no cell. Each drains first, so running replies go on.
 
     Servers that are dead or drained are passed over. It exits with 1 as soon as a group is not whole again in time.
     Run it again, from any machine, and it goes on with the servers that are left.
