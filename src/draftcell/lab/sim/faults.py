@@ -189,7 +189,7 @@ class Faults:
     def drain(self, machine: Machine, repaired: Repair = bool) -> Repair:
         """SIGTERM: the process stops once its work has moved, and starts again when that and the repair are done."""
         process, node, stopping = machine.process, machine.node, Stopping(machine.node, self._world.now)
-        waiting = ["to stop", "to be repaired"]
+        waiting, signalled = ["to stop", "to be repaired"], False
         self._down[process] += 1
 
         def passed() -> None:
@@ -199,11 +199,16 @@ class Faults:
                 self._down[process] -= 1
                 self._launch(machine, unless_held=True)
 
+        def signal() -> None:
+            nonlocal signalled
+            signalled = True
+            node.drain()
+
         def look() -> None:
-            if process.alive and not process.paused and not node.resources.draining:
+            if signalled and process.alive and not process.paused and not node.resources.draining:
                 passed()  # an earlier drain of this server was given up, and this one with it
                 return
-            idle = not process.paused and node.drained()
+            idle = signalled and not process.paused and node.drained()
             if process.alive and not idle and not stopping.overdue(self._world.now):
                 self._world.after(LOOK_EVERY_S, look)
                 return
@@ -216,7 +221,7 @@ class Faults:
                 machine.kill()
             passed()
 
-        self._cluster.call(machine, node.drain)
+        self._cluster.call(machine, signal)
         look()
         return passed
 
