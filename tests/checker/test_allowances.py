@@ -17,7 +17,7 @@ def test_short_gaps_in_a_share_add_up(gaps, promises):
 
 @pytest.mark.parametrize("alike", [[], [1]])
 def test_two_models_allow_lending_only_for_the_one_that_the_primary_lacks(alike):
-    history = [*test_caches.honest(lambda second: 1), Model(0, 7), Lead(0, 0, alike)]
+    history = [*test_caches.honest(lambda second: second // 10, cold=[10]), Model(0, 7), Lead(0, 0, alike)]
     assert ("had its model and no lending" in test_caches.complaints(history, lend=False)) == bool(alike)
     assert test_caches.complaints(history, lend=True) == ""
 

@@ -8,7 +8,7 @@ from draftcell.lab.sim.findings import Excuse
 from draftcell.lab.sim.world import ViolationError
 
 
-@pytest.mark.parametrize(("missed", "counted_from_s"), [(1, 0), (2, 10)])
+@pytest.mark.parametrize(("missed", "counted_from_s"), [(1, -5), (2, 10)])
 def test_overdue_text_is_excused_for_one_retention_after_two_missed_recoveries(monkeypatch, missed, counted_from_s):
     sim, _ = in_custody(retention_s=15)
     monkeypatch.setattr("draftcell.sessions.lines.marks_of", lambda lines: {})

@@ -152,7 +152,7 @@ class Model(Base):
 
 
 class Lead(Base):
-    """From now on, these other servers have the same model as the cell's primary, if it has one that is staying."""
+    """From now on, these other servers have the same model as the cell's primary, if it has one."""
 
     cell: int
     alike: list[int]

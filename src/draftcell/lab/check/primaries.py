@@ -23,6 +23,7 @@ class Primaries:
         self.lend = lend
         self._pooled = lend
         self._leads: dict[int, Lead] = {}
+        self._checked: set[tuple[str, int]] = set()  # sessions and servers, since there were several models
         self._replies = replies
         self._current: dict[int, int] = {}
         self._deposed_s: dict[tuple[int, int], float] = {}  # by cell and server
@@ -54,12 +55,12 @@ class Primaries:
                 self._note_moved(reply, batch)
                 continue
             cells.add(reply.cell)
+            if not self._pooled and reply.cell in self._leads:
+                self._judge_helper(self._leads[reply.cell], job.name, batch)
             if job.position < self._long_saved.get(job.name, 0) and not self._may_be_behind(batch):
                 self._verdicts.broken("bench", batch.t, f"server {batch.server} checked saved text of {reply}")
         for cell in () if self.lend else cells:
             self._note_checker(cell, batch)
-        for cell in () if self._pooled else cells & self._leads.keys():
-            self._judge_helper(self._leads[cell], batch)
 
     def finish(self, t: float) -> None:
         for cell, terms in self._terms.items():
@@ -83,9 +84,14 @@ class Primaries:
         if not self.lend:
             self._checkers_of_moved[frozenset((reply.moves[0][1], reply.cell, *left))].add(batch.server)
 
-    def _judge_helper(self, lead: Lead, batch: Batch) -> None:
-        """With no lending, a session may go to another verifier only for a model that its primary lacks."""
-        if batch.server in lead.alike and batch.t > lead.t + RESUME_WITHIN_S and not self._may_be_behind(batch):
+    def _judge_helper(self, lead: Lead, session: str, batch: Batch) -> None:
+        """With no lending, a session may go to another verifier only for a model that its primary lacks.
+
+        It may stay there under the next primary.
+        """
+        new = (session, batch.server) not in self._checked and batch.t > lead.t + RESUME_WITHIN_S
+        self._checked.add((session, batch.server))
+        if new and batch.server in lead.alike and not self._may_be_behind(batch):
             what = f"server {batch.server} checked cell {lead.cell}, whose primary had its model and no lending"
             self._verdicts.broken("bench", batch.t, what)
 

@@ -17,7 +17,7 @@ from rich.progress import track
 from draftcell.cli.options import within
 from draftcell.errors import UserError
 from draftcell.lab.sim.chaos import CROWD, FLEETS, Outcome, run_seed
-from draftcell.lab.sim.findings import Harm
+from draftcell.lab.sim.findings import Excuse, Harm, most_excused
 
 Seed = Annotated[int, within(0, 2**31 - 1)]
 Count = Annotated[int, within(1, 2**31 - 1)]
@@ -71,7 +71,17 @@ def chaos(
         f"in one cell, and the most was {max(outcome.most_seated for outcome in outcomes):,}."
     )
     _print_findings(outcomes)
-    sys.exit(1 if failed else 0)
+    overused = list(_overused(outcomes))
+    for sentence in overused:
+        print(sentence)
+    sys.exit(1 if failed or overused else 0)
+
+
+def _overused(outcomes: list[Outcome]) -> Iterator[str]:
+    for excuse in Excuse:
+        seeds, most = sum(bool(each.excused[excuse]) for each in outcomes), most_excused(excuse, len(outcomes))
+        if seeds > most:
+            yield f"Excused too often, in {seeds:,} seeds where chance explains {most:,}: {excuse}"
 
 
 def _print_findings(outcomes: list[Outcome]) -> None:

@@ -8,6 +8,7 @@ Every seed has a history of `restores`.
 Three seeds in ten have a hub, whose workers also die and hang one by one.
 In a fifth, a fleet changes its model.
 In two fifths, a fleet has stations with a disk on site, whose backhaul is cut.
+In a tenth, a fleet meets its faults while computing takes time.
 """
 
 import logging
@@ -55,6 +56,7 @@ PROMISING = tuple(policy for policy in POLICIES if policy not in BASELINES)
 SHORT_RETENTION_S = 15
 CROWD = 200  # phones in one cell
 CROWD_JOINS_S = 3.0
+CALL_S = 2e-6  # as on a real core
 CACHED_TEXT_TOKENS = 800  # the longest prompt and reply in a fleet with a cache
 
 
@@ -71,6 +73,7 @@ class Run(Struct, frozen=True):
     hub: bool = False  # one server has several cells, and all have workers
     switching: bool = False  # its model changes
     sited: bool = False  # some of its stations have a site disk
+    busy: bool = False  # computing takes time
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
@@ -118,8 +121,14 @@ NOTICED_RUNS = {
     Run(orderly=False, noticed=True, switching=True): 0.01,
     None: 0.85,
 }
+BUSY_RUNS = {
+    Run(orderly=True, busy=True, policies=PROMISING): 0.04,
+    Run(orderly=True, crowded=True, busy=True, policies=PROMISING): 0.01,
+    Run(orderly=False, busy=True): 0.05,
+    None: 0.90,
+}
 LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
-LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS, "sited": SITED_RUNS}
+LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS, "sited": SITED_RUNS, "busy": BUSY_RUNS}
 
 FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
@@ -133,7 +142,7 @@ class Failure(Struct):
 class Outcome(Struct):
     seed: int
     failure: str = ""  # the first
-    failures: list[Failure] = []  # one at most for each fleet
+    failures: list[Failure] = []  # for each fleet, at most one that is late and one that is not
     excused: Counter[str] = Counter()  # sessions, by what no design could have done better
     faults: Counter[str] = Counter()
     epochs: int = 0
@@ -207,6 +216,8 @@ class Storm:
         scenario, hardware = _draw_scenario(rng, seed, orderly), _draw_hardware(rng, orderly)
         if run.hub:
             scenario, hardware = _hub(rng, scenario), replace(hardware, workers=rng.choice((2, 2, 3)))
+        if run.busy:
+            hardware = replace(hardware, call_s=CALL_S)
         if run.crowded:
             scenario = _crowded(rng, scenario)
         if run.cached:
@@ -231,26 +242,38 @@ class Storm:
         with _small_limits() if not orderly and not run.crowded and rng.random() < 0.5 else ExitStack():
             trial = self.trial = (WaveringTrial if run.wavering else Trial)(scenario, control, hardware, seed)
             custody = Custody(trial, sound=not run.wavering)
-            strikes, waits_from_s = Strikes(trial, custody, rng, outcome.faults, self.say), 0.0
-            trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
-            if run.switching and not orderly:
-                switching.at_random(trial, rng, self.say)
-            if run.switching and orderly:
-                switching.in_order(trial, rng, self.say, strikes.one_at_a_time)
-            elif orderly:
-                strikes.one_at_a_time()
-            else:
-                waits_from_s = strikes.all_at_once(_prefill_s(trial))
-                if run.switching:
-                    switching.run_out(trial)
-            trial.settle()
-            trial.run_to(waits_from_s)
-            self._count(trial, trial.conclude(waits_from_s))
+            strikes = Strikes(trial, custody, rng, outcome.faults, self.say)
+            try:
+                self._count(trial, trial.conclude(self._strike(run, trial, strikes)))
+            except LateError as error:  # the last checks of text are made all the same
+                outcome.failures.append(Failure(outcome.fleet, error.kind, str(error)))
+                strikes.call_off()
+                trial.conclude_text()
+                if not trial.whole():
+                    return
             if scenario.retention_s == SHORT_RETENTION_S and not run.crowded:
                 if scenario.servers > 2 and rng.random() < 0.3:  # it keeps running, with no cell to expire its text
                     rng.choice(list(trial.machines.values())).node.drain()
                 custody.await_expiry()
         outcome.waits_judged |= orderly and control.policy not in BASELINES
+
+    def _strike(self, run: Run, trial: Trial, strikes: Strikes) -> float:
+        """Returns the time from which waits count."""
+        rng, waits_from_s = self._rng, 0.0
+        trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
+        if run.switching and not run.orderly:
+            switching.at_random(trial, rng, self.say)
+        if run.switching and run.orderly:
+            switching.in_order(trial, rng, self.say, strikes.one_at_a_time)
+        elif run.orderly:
+            strikes.one_at_a_time()
+        else:
+            waits_from_s = strikes.all_at_once(_prefill_s(trial))
+            if run.switching:
+                switching.run_out(trial)
+        trial.settle()
+        trial.run_to(waits_from_s)
+        return waits_from_s
 
     def _restore(self) -> None:
         rng, outcome = random.Random(f"restores/{self.outcome.seed}"), self.outcome

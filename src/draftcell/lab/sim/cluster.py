@@ -101,6 +101,14 @@ class Cluster:
     def note(self, t: float, event: str, **keys: object) -> None:
         self.rows.append({"t": t, "event": event, **keys})
 
+    def taken(self, session: bytes) -> list[int]:
+        """What phones were shown of a reply: the last token at each position."""
+        name, text = session.hex(), list[int]()
+        for row in self.rows:
+            if row["event"] == "ack" and row["session"] == name:
+                text[row["position"] : row["position"] + len(row["tokens"])] = row["tokens"]
+        return text
+
     def run_to(self, t: float) -> None:
         self.world.run_to(self.start_s + t)
 

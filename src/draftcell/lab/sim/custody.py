@@ -7,20 +7,24 @@
 - A cell in doubt owes what `doubts` says.
 - In the end every session leaves every disk.
 
-Nothing here reads a clock, a mark or a stamp of the servers, or what they take to be erased.
+Nothing here reads a clock, a mark or a stamp of the servers.
 """
 
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 from math import inf
+from operator import ne
 
-from draftcell.lab.sim.disk import CellContents, Contents, Replies, in_step_epoch, logged
+from draftcell.lab.sim.disk import CellContents, Contents, Replies, Texts, in_step_epoch, logged
 from draftcell.lab.sim.doubts import Doubts
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
 from draftcell.lab.sim.findings import Excuse, Harm
+from draftcell.lab.sim.ledger import Debt
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.peer import Progress
@@ -31,8 +35,6 @@ from draftcell.sessions.session import TOKEN_TYPE
 AUDIT_S = 0.5
 HEARS_WITHIN_S = 5.0  # of the store's return to a site's reach
 LEAVES_FILES_WITHIN_S = 60.0  # of expiring
-
-Texts = dict[bytes, list[int]]
 
 
 class Custody:
@@ -46,6 +48,7 @@ class Custody:
         self._doubts = Doubts(trial, _text_on)
         self._first_store: dict[bytes, int] = {}  # by session: the last restore of the store before it was asked for
         self._cut_off_s: dict[Machine, float] = {}  # when each was last seen unable to reach the store
+        self._date_errors_s: set[float] = set()  # all that any server has had
         trial.watch.on_wanted.append(self._wanted)
         trial.watch.on_lost = lambda session, what: self.differs(session, Harm.LOST, what)
         trial.watch.on_shown.insert(0, self._shown)  # ahead of the ledger
@@ -53,7 +56,6 @@ class Custody:
 
     def spoil(self, machine: Machine, contents: Contents) -> None:
         """Replace the folder of a stopped server, but for any cell of which it has the last copy of some token."""
-        self._doubts.waits.clear()
         needed = self._last_copies(machine, contents)
         for cell in self._last_notes(machine, contents) - needed:  # a short backup may now pass for the whole
             gone = {
@@ -62,6 +64,9 @@ class Custody:
             self._trial.erased.update(gone)
             self._trial.excused[Excuse.REMOVAL_FORGOTTEN] |= gone
         kept = {cell: held for cell, held in machine.folder.contents.items() if cell in needed}
+        for cell, held in machine.folder.contents.items():
+            if cell not in needed and contents.get(cell) is not held:
+                self._doubts.spoiled(cell, {machine})
         machine.folder.contents = {cell: held.copy() for cell, held in contents.items()} | kept
 
     def needed(self, machine: Machine, contents: Contents) -> set[int]:
@@ -95,35 +100,56 @@ class Custody:
         return needed
 
     def write_off(self, *given_up: Machine, only: bytes | None = None) -> None:
-        """Excuse what no other disk holds as it was last acknowledged. An older copy would rightly expire sooner."""
-        trial = self._trial
-        for cell, debts in self._ledger.debts.items():
-            copies = [each.folder.contents.get(cell) for each in trial.machines.values() if each not in given_up]
-            holdings = [(copy.memory, texts_in(copy)) for copy in copies if copy]
-            for session, debt in [item for item in debts.items() if only in (None, item[0])]:
-                if not any(memory.reaches(debt.slot) and debt.met_by(texts.get(session)) for memory, texts in holdings):
-                    if self._ledger.kept(cell, session, trial.world.now) and session not in trial.erased:
+        """Excuse each acknowledgement that no other disk saw. An older copy still owes its prefix, at its own age."""
+        trial, ledger = self._trial, self._ledger
+        for cell, debts in ledger.debts.items():
+            copies = {each: each.folder.contents.get(cell) for each in trial.machines.values() if each not in given_up}
+            holdings = [(copy.memory, texts_in(copy)) for copy in copies.values() if copy]
+            for session in [each for each in debts if only in (None, each)]:
+                owed = ledger.kept(cell, session, trial.world.now) and session not in trial.erased
+                if ledger.fall_back(cell, session, partial(_survives, session, holdings)):
+                    if owed:
                         trial.excused[Excuse.DESTROYED].add(session)
-                    del debts[session]
+                    self._doubts.waits.pop((cell, session), None)
                     trial.watch.excuse(session)
-        self._doubts.waits.clear()
+            slot = ledger.served.next_slot(cell)
+            current = {each for each, copy in copies.items() if copy and copy.memory.reaches(slot)}
+            self._doubts.spoiled(cell, {*trial.machines.values()} - current)
         trial.watch.forget_epochs(given_up)
 
-    def differs(self, session: bytes, harm: Harm, what: str) -> None:
-        """Another copy has won. Once an epoch is forgotten, only dates can rank two texts of an engine that wavers."""
+    def differs(self, session: bytes, harm: Harm, what: str, shown: Iterable[int] = ()) -> None:
+        """The text that was acknowledged, or `shown` to one phone, is gone. Any disk's copy may have won."""
+        copies = (copy for machine in self._trial.machines.values() for copy in machine.folder.contents.items())
+        texts = ((cell, texts_in(held).get(session, [])) for cell, held in copies)
+        forks = (self._ledger.forks(cell, session, text) or any(map(ne, text, shown)) for cell, text in texts)
+        self._outranked(session, harm, what, any(forks))
+
+    def _outranked(self, session: bytes, harm: Harm, what: str, by_other_tokens: bool) -> None:
+        """Once an epoch is forgotten, only dates can rank two texts of an engine that wavers."""
         trial, store = self._trial, self._trial.store.restored_in
-        wrong_dates = any(machine.date_error_s for machine in trial.machines.values())
-        if self._sound or not wrong_dates or self._first_store.get(session, store) == store:
+        forgotten = self._first_store.get(session, store) != store
+        if self._sound or not (by_other_tokens and forgotten and len(self._date_errors_s) > 1):
             trial.fail(harm, what)
         trial.excused[Excuse.WRONG_DATES].add(session)
         trial.watch.excuse(session)
-        for debts in self._ledger.debts.values():
-            debts.pop(session, None)
+        self._ledger.forget(session)
+
+    def _replaced(self, cell: int, session: bytes, text: list[int], harm: Harm, what: str) -> None:
+        """Two cells may each have begun the reply. A move then keeps the text that the rider has read."""
+        trial, ledger = self._trial, self._ledger
+        elsewhere = (debts[session] for other, debts in ledger.debts.items() if other != cell and session in debts)
+        if not self._sound and any(debt.length and debt.met_by(text) for debt in elsewhere):
+            taken = trial.taken(session)
+            if text[: len(taken)] == taken and ledger.forks(cell, session, text):
+                ledger.fall_back(cell, session, lambda debt: debt.met_by(text))
+                trial.excused[Excuse.UNREAD].add(session)
+                return
+        self._outranked(session, harm, what, ledger.forks(cell, session, text))
 
     def erased(self, erasure: Erasure) -> None:
         """The command has said that no folder holds those sessions."""
         for holder, held in self._holdings(erasure.hearers).items():
-            if left := held & erasure.sessions:
+            if left := erasure.left_in(held):
                 what = f"phone {erasure.phone} was said to be erased, but {holder} has its session {min(left).hex()}"
                 self._trial.fail(Harm.ERASED, what)
 
@@ -137,9 +163,9 @@ class Custody:
                 trial.fail(Harm.OVERDUE, f"every session had expired a minute before, but {holders[0]} still has some")
             trial.run_for(3)
 
-    def _holdings(self, machines: Iterable[Machine]) -> dict[str, set[bytes]]:
+    def _holdings(self, machines: Iterable[Machine]) -> dict[str, Texts]:
         copies = ((machine, *copy) for machine in machines for copy in machine.folder.contents.items())
-        return {f"the copy of cell {cell} on {machine}": set(texts_in(held)) for machine, cell, held in copies}
+        return {f"the copy of cell {cell} on {machine}": texts_in(held) for machine, cell, held in copies}
 
     def _wanted(self, cell: int, session: bytes) -> None:
         """A store that has lost the present epoch might as well have been restored after the request."""
@@ -154,22 +180,23 @@ class Custody:
             length, debt = message.position + len(message.tokens), self._ledger.debts[cell][session]
             what = f"{machine} acknowledged {length} tokens of {session.hex()} in cell {cell}"
             if length < debt.length:
-                self.differs(session, Harm.LOST, f"{what}, after {debt.length}")
+                harm, what = Harm.LOST, f"{what}, after {debt.length}"
             elif message.position < debt.length and message.tokens[debt.length - 1 - message.position] != debt.last:
-                self.differs(session, Harm.WRONG, f"{what}, which differ from the {debt.length} acknowledged before")
+                harm, what = Harm.WRONG, f"{what}, which differ from the {debt.length} acknowledged before"
+            else:
+                return
+            held = (row.tokens for row in machine.node.stored(cell) or () if row.session == session.hex())
+            self._replaced(cell, session, next(held, []), harm, what)
 
     def _owed(self, cell: int, session: bytes, epoch: int) -> bool:
         ledger = self._ledger
-        if not ledger.kept(cell, session, self._trial.world.now):
-            return False
-        debt = ledger.debts[cell][session]
-        replaceable = not self._sound and ledger.moved(session)
-        return epoch >= debt.epoch and not replaceable
+        return ledger.kept(cell, session, self._trial.world.now) and epoch >= ledger.debts[cell][session].epoch
 
     def _audit(self) -> None:
         trial = self._trial
         for machine in trial.machines.values():
             self.backups[machine.name].append(machine.folder.copy())
+            self._date_errors_s.add(machine.date_error_s)
             if trial.store.outages[None] or trial.store.outages[machine.name] or trial.store.vagueness:
                 self._cut_off_s[machine] = trial.now_s
         for primary in primaries(trial):
@@ -184,9 +211,9 @@ class Custody:
             if self._doubts.covers(cell, session) and not (session in rows and rows[session].whole):
                 continue
             if not debt.met_by(text := held.get(session)) and self._owed(cell, session, epoch):
-                self._unpaid(cell, session, text, what)
+                self._unpaid(machine, cell, epoch, session, text)
         for erasure in trial.erasures:
-            if (left := erasure.sessions & held.keys()) and erasure.binds(machine, self._cut_off(machine, cell)):
+            if (left := erasure.left_in(held)) and erasure.binds(machine, self._cut_off(machine, cell)):
                 trial.fail(Harm.ERASED, f"{what} with session {min(left).hex()}, but phone {erasure.phone} was erased")
             if left and erasure.done:
                 trial.excused[Excuse.ERASURE_FORGOTTEN] |= left
@@ -199,19 +226,24 @@ class Custody:
         alone = record is not None and bool(record.unmerged) and record.site[:1] == (machine.name,)
         return alone and trial.now_s < self._cut_off_s.get(machine, -inf) + HEARS_WITHIN_S
 
-    def _unpaid(self, cell: int, session: bytes, text: list[int] | None, what: str) -> None:
-        trial, length = self._trial, self._ledger.debts[cell][session].length
-        tokens = f"of the {length} acknowledged tokens of {session.hex()}"
-        if session in trial.erased:
+    def _unpaid(self, machine: Machine, cell: int, epoch: int, session: bytes, text: list[int] | None) -> None:
+        trial, debt = self._trial, self._ledger.debts[cell][session]
+        what = f"{machine} serves cell {cell} in epoch {epoch}"
+        tokens = f"of the {debt.length} acknowledged tokens of {session.hex()}"
+        if session in trial.erased and not (epoch == debt.epoch and trial.erasures.unheard(machine, cell, session)):
             if not any(session in erasure.earlier for erasure in trial.erasures):
                 trial.excused[Excuse.ERASURE_WON].add(session)
         elif text is None:  # a primary that never had it has lost it, and one that saw it acknowledged has expired it
-            saw = trial.primary(cell).folder.archive(cell).memory.through(self._ledger.debts[cell][session].slot)
+            saw = machine.folder.archive(cell).memory.through(debt.slot)
             trial.fail(Harm.EARLY if saw else Harm.LOST, f"{what} with none {tokens}")
-        elif len(text) < length:
-            self.differs(session, Harm.LOST, f"{what} with {len(text)} {tokens}")
+        elif len(text) < debt.length:
+            self._replaced(cell, session, text, Harm.LOST, f"{what} with {len(text)} {tokens}")
         else:
-            self.differs(session, Harm.WRONG, f"{what} with other tokens in place {tokens}")
+            self._replaced(cell, session, text, Harm.WRONG, f"{what} with other tokens in place {tokens}")
+
+
+def _survives(session: bytes, holdings: list[tuple[Memory, Texts]], debt: Debt) -> bool:
+    return any(memory.reaches(debt.slot) and debt.met_by(texts.get(session)) for memory, texts in holdings)
 
 
 def _reached(contents: CellContents) -> Progress:

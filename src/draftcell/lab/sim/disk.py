@@ -117,6 +117,7 @@ class CellContents:
 
 
 Contents = dict[int, CellContents]
+Texts = dict[bytes, list[int]]  # by session
 ERASURES = -1  # their file is kept in the place of a cell, so backups and wipes carry it
 
 

@@ -2,7 +2,8 @@
 
 - It need not hold text that it has not shown since the doubt began, unless it calls its copy whole.
 - A phone that vouches gives up the acks that it has not taken, if only the missing server has their tokens.
-- Text that a rider names when she is told to wait is owed for `retention_s` more, until any disk is spoiled.
+- Text that a rider names when she is told to wait is owed for `retention_s` more, while two disks that saved her wait
+  are sound. A recovery may have to do without one.
 """
 
 from array import array
@@ -13,8 +14,9 @@ from draftcell.engine.seating.admission import IN_DOUBT
 from draftcell.lab.sim.findings import Harm
 from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.served import primaries
+from draftcell.lab.sim.served import in_step, primaries
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.watch import LEAST_COPIES
 from draftcell.protocol.phone import Ack, Admit, Ask, Error, Hello, Refuse, Resume, Wait
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE
@@ -23,6 +25,7 @@ from draftcell.sessions.session import TOKEN_TYPE
 class Named(NamedTuple):
     resume: Resume
     served_s: float  # the cell's, when she was told to wait
+    savers: set[Machine]
 
 
 class Doubts:
@@ -39,8 +42,16 @@ class Doubts:
     def covers(self, cell: int, session: bytes) -> bool:
         return (doubt := self._doubt(cell)) is not None and self._shown_in.get((cell, session)) != doubt
 
+    def spoiled(self, cell: int, machines: set[Machine]) -> None:
+        """Their copies of that cell are no longer as they were."""
+        for key, named in list(self.waits.items()):
+            if key[0] == cell and named.savers & machines:
+                named.savers.difference_update(machines)
+                if len(named.savers) < LEAST_COPIES:
+                    del self.waits[key]
+
     def audit(self, machine: Machine, cell: int, held: dict[bytes, list[int]]) -> None:
-        for (home, session), (resume, _) in self.waits.items():
+        for (home, session), (resume, *_) in self.waits.items():
             if home == cell and self._awaited(cell, session) and not self.covers(cell, session):
                 text = held.get(session, [])[: resume.position]
                 if len(text) < resume.position or resume.text_hash not in (None, hash_of(array(TOKEN_TYPE, text))):
@@ -78,7 +89,7 @@ class Doubts:
             acks = (row for row in trial.rows if row["event"] == "ack" and row["session"] == session.hex())
             length, last = max(((a["position"] + len(a["tokens"]), a["tokens"][-1]) for a in acks), default=(0, None))
             if length < debt.length:
-                trial.ledger.debts[cell][session] = debt._replace(length=length, last=last)
+                trial.ledger.owe(cell, session, debt._replace(length=length, last=last))
                 trial.watch.excuse(session)
 
     def _denied(self, machine: Machine, hello: Hello, answer: Wait | Refuse | Error) -> None:
@@ -92,4 +103,5 @@ class Doubts:
         elif answer.reason == IN_DOUBT and self._leads(machine, hello.cell):
             owed = self._awaited(*key) or trial.ledger.kept(*key, trial.world.now)
             if owed and (debt := trial.ledger.debts[key[0]].get(resume.session)) and debt.length >= resume.position:
-                self.waits[key] = Named(resume, trial.ledger.served.seconds(key[0], trial.world.now))
+                savers = set(in_step(trial, key[0]))
+                self.waits[key] = Named(resume, trial.ledger.served.seconds(key[0], trial.world.now), savers)

@@ -16,7 +16,6 @@ from math import inf
 from draftcell.engine.seating.seats import CROWD
 from draftcell.lab.sim.disk import Replies, in_step_epoch
 from draftcell.lab.sim.findings import Excuse, Harm
-from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import served_by
 from draftcell.lab.sim.trial import Trial
@@ -24,8 +23,10 @@ from draftcell.lab.sim.world import Process
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.phone import Ack, Admit, Error, Hello, Refuse, Wait
 
-SEATED_S = SEAT_KEPT_S + 2  # of one primary's service. A seat keeps its session, and each takeover keeps the seats.
-SLACK = 1.15  # sessions expire in spans of a fifteenth of the retention, on a clock that may run a twentieth slow
+SEATED_S = SEAT_KEPT_S + 1  # of one primary's service. A seat keeps its session, and each takeover keeps the seats.
+SPANS = 15  # of a retention. Sessions expire a span at a time, which is a second at least.
+UNCONFIRMED_S = 1.0  # a cell leaves out its last second, which a deposed primary may have counted alone
+SPREADS_S = 3.0  # within which the standbys have heard of an expiry
 
 
 @dataclass
@@ -96,11 +97,12 @@ class Expiry:
         """A primary may expire a session, and die before any other server hears."""
         if (gone := life.gone) is None:
             return False
-        return any(past >> gone & 1 and self._served.steady_s(cell, gone, past) > EXPIRY_MARGIN_S for past in pasts)
+        return any(past >> gone & 1 and self._served.steady_s(cell, gone, past) > SPREADS_S for past in pasts)
 
     def _overdue(self, cell: int, session: bytes, life: Life, runs: list[list[int]]) -> bool:
         trial, served = self._trial, self._served
-        due_s, recoveries = trial.fleet.retention_s * SLACK + EXPIRY_MARGIN_S, trial.watch.recoveries[cell]
+        retention_s, recoveries = trial.fleet.retention_s, trial.watch.recoveries[cell]
+        due_s = (retention_s + max(retention_s // SPANS, 1) + UNCONFIRMED_S) / (1 - trial.hardware.clock_error)
         if served.steady_s(cell, life.idle) <= due_s:
             return False
         if served.steady_s(cell, max(recoveries, default=0)) > 2 * due_s:
@@ -116,6 +118,7 @@ class Expiry:
         return False
 
     def _shown(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
+        self._left(machine, hello)  # a seat has one session at a time
         life = self._phones[hello.cell][hello.credential] = self._used(hello.cell, session)
         life.shown[len(self._trial.watch.recoveries[hello.cell])] = self._served.next_slot(hello.cell)
         if isinstance(message, Ack) and message.finish and hello.cell in served_by(machine):

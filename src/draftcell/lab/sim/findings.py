@@ -1,6 +1,7 @@
 """The ways in which the simulator can find that text was mistreated, and those that no design could avoid."""
 
 from enum import StrEnum
+from math import sqrt
 
 from draftcell.lab.sim.world import ViolationError
 
@@ -22,7 +23,26 @@ class Excuse(StrEnum):
     RECOVERIES_MISSED = "text outlasted its retention, but a copy of it that had missed two recoveries came back since"
     ERASURE_FORGOTTEN = "erased text came back, but neither the store nor a disk that its primary has met remembers"
     ERASURE_WON = "an erasure took a session whose primary may not have heard of it"
-    WRONG_DATES = "a stale copy won, after a restored store and under wrong dates"
+    WRONG_DATES = "a stale copy with other tokens won, after a restored store and under dates that disagree"
+    UNREAD = "tokens that never reached their phone gave way to the text that it brought from another cell"
+
+
+# The share of seeds that need each, rounded up (journal/narrow-excuses.md). The others are rarer.
+USUAL_SHARES = {
+    Excuse.DESTROYED: 0.88,
+    Excuse.TIME_FORGOTTEN: 0.33,
+    Excuse.ERASURE_WON: 0.08,
+    Excuse.WRONG_DATES: 0.05,
+    Excuse.ERASURE_FORGOTTEN: 0.04,
+}
+RARE_SHARE = 0.01
+DEVIATIONS = 4
+
+
+def most_excused(excuse: Excuse, seeds: int) -> int:
+    """If more of those seeds need it, something other than chance is at work."""
+    usual = USUAL_SHARES.get(excuse, RARE_SHARE) * seeds
+    return int(usual + DEVIATIONS * sqrt(usual * (1 - usual / seeds))) + 2
 
 
 class TextError(ViolationError):

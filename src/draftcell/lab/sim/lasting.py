@@ -40,38 +40,31 @@ class Lasting:
     def end(self) -> None:
         self._ended = True
         self._say(f"* repair: lasting {self.kind} of {self._machine}")
-        for repair in self._repairs:
-            repair()
+        while self._repairs:
+            self._repairs.pop(0)()
 
-    def leaves_a_way(self, store_troubled: bool) -> bool:
-        """Whether every rider must be served in spite of it, now that all other faults are repaired.
+    def leaves_a_way(self, store_troubled: bool, cell: int = 0) -> bool:
+        """Whether every rider of the cell must be served in spite of it, now that all other faults are repaired.
 
         An ailing server can still give its copy, so it holds nobody up. An absent one may leave a doubt, unless every
         other process of the record is still running with its copy, and has had no reason to doubt the store.
         A standby that acks may have skipped also needs a second one.
         """
-        trial = self._trial
-        if any(cell not in trial.store.values for cell in trial.scenario.cells):
-            return False  # the operator has yet to rebuild a record
+        trial, record, name = self._trial, self._trial.record(cell), self._machine.name
+        if record is None or cell not in trial.store.values:
+            return False  # the operator has yet to rebuild it
         if self.kind in AILMENTS:
             return True
         running = {
             node.me: node.copies for each in trial.machines.values() if each.process.alive for node in each.nodes
         }
-        records = {cell: record for cell in trial.scenario.cells if (record := trial.record(cell))}
         intact = all(
             member in running and not (cell in running[member] and running[member][cell].removed)
-            for cell, record in records.items()
             for member in (record.primary, *record.backers)
-            if member.name != self._machine.name
+            if member.name != name
         )
-        led = (record for record in records.values() if record.primary.name == self._machine.name)
-        return intact and not (
-            store_troubled
-            or any(record.skips and len(record.backers) == 1 for record in led)
-            or trial.store.tampered
-            or any(record.quorum or record.unmerged for record in records.values())
-        )
+        lone_heir = record.primary.name == name and record.skips and len(record.backers) == 1
+        return intact and not (store_troubled or lone_heir or trial.store.tampered or record.quorum or record.unmerged)
 
     def judge_waiting(self) -> None:
         """Every cell must be served, and may be in doubt of this server and no other.

@@ -1,14 +1,15 @@
 """All that servers have acknowledged, whether or not it reached a phone, and how long each part must be kept."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NamedTuple
 
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.served import ServedTime
+from draftcell.lab.sim.served import SLOT_S, ServedTime
 from draftcell.protocol.phone import Ack, Admit, Hello
 
-EXPIRY_MARGIN_S = 3.0  # the cell's clock counts whole seconds, and a token is shown a little after it is touched
+EXPIRY_MARGIN_S = 2 * SLOT_S  # the judge's own error, at each end of a session's age
 STALEST_S = 40.0  # of what a relay or a deposed primary sends
 
 
@@ -31,6 +32,8 @@ class Ledger:
         self.debts: defaultdict[int, dict[bytes, Debt]] = defaultdict(dict)  # by cell and session
         self.served = ServedTime(cluster)
         self._cluster = cluster
+        self._tokens: defaultdict[tuple[int, bytes], dict[int, int]] = defaultdict(dict)  # the last at each position
+        self._earlier: defaultdict[tuple[int, bytes], list[Debt]] = defaultdict(list)  # each debt's prefixes, as owed
 
     def note(self, machine: Machine, hello: Hello, session: bytes, message: Admit | Ack) -> None:
         cluster, cell = self._cluster, hello.cell
@@ -46,10 +49,38 @@ class Ledger:
             debt = debt._replace(length=0)  # a phone that never heard its admission asks again, however late
         elif isinstance(message, Ack):
             length = message.position + len(message.tokens)
+            self._tokens[cell, session].update(enumerate(message.tokens, message.position))
             # A rider who comes back brings the text of another cell, in place of any that it missed here.
             if length > debt.length or (current and self.moved(session)):
                 debt = debt._replace(length=length, last=message.tokens[-1])
-        self.debts[cell][session] = debt
+        self.owe(cell, session, debt)
+
+    def owe(self, cell: int, session: bytes, debt: Debt) -> None:
+        self.debts[cell][session], earlier = debt, self._earlier[cell, session]
+        while earlier and earlier[-1].length > debt.length:
+            earlier.pop()
+        earlier.append(debt)
+
+    def fall_back(self, cell: int, session: bytes, stands: Callable[[Debt], bool]) -> bool:
+        """Owe only the latest acknowledgement that stands, at the age that it has. Returns whether any did not."""
+        earlier = self._earlier[cell, session]
+        count = len(earlier)
+        while earlier and not stands(earlier[-1]):
+            earlier.pop()
+        if not earlier:
+            self.debts[cell].pop(session, None)
+        elif len(earlier) < count:
+            self.debts[cell][session] = earlier[-1]
+        return len(earlier) < count
+
+    def forget(self, session: bytes) -> None:
+        for cell in self.debts:
+            self.fall_back(cell, session, lambda debt: False)
+
+    def forks(self, cell: int, session: bytes, text: list[int]) -> bool:
+        """Whether that text has another token where the cell owes one."""
+        debt, tokens = self.debts[cell].get(session), self._tokens[cell, session]
+        return debt is not None and any(tokens.get(at, token) != token for at, token in enumerate(text[: debt.length]))
 
     def moved(self, session: bytes) -> bool:
         return sum(session in debts for debts in self.debts.values()) > 1

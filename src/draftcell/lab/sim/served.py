@@ -79,15 +79,25 @@ class ServedTime:
 
     def _witness(self, primary: Machine, cell: int, slot: int) -> None:
         """A primary and the standbys that are in step with it each know all that any of them does."""
-        service, record = primary.node.cells[cell].service, self._cluster.record(cell)
-        if service is None or record is None or record.primary != primary.member_for(cell):
+        if primary not in (machines := in_step(self._cluster, cell))[:1]:
             return
-        listed = (each for each in self._cluster.members(cell) if not set(each.members).isdisjoint(record.members))
-        share_erasures(in_step := [each for each in listed if each.name not in service.primary.in_sync.late])
-        copies = [each.folder.archive(cell) for each in in_step]
+        share_erasures(machines)
+        copies = [each.folder.archive(cell) for each in machines]
         memory = Memory.of_all(copy.memory for copy in copies).after(slot)
         for copy in copies:
             copy.memory = memory
+
+
+def in_step(cluster: Cluster, cell: int) -> list[Machine]:
+    """The record's primary and those of its standbys that are not late, if it leads."""
+    if (record := cluster.record(cell)) is None:
+        return []
+    primary = cluster.machines[record.primary.name]
+    held = primary.node.cells.get(cell) if record.primary in primary.members else None
+    if held is None or held.service is None:
+        return []
+    listed = (each for each in cluster.members(cell) if not set(each.members).isdisjoint(record.members))
+    return [each for each in listed if each.name not in held.service.primary.in_sync.late]
 
 
 def served_by(machine: Machine) -> dict[int, int]:

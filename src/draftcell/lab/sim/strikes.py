@@ -56,6 +56,7 @@ class Strikes:
         self._say = say
         self._repairs: dict[int, tuple[str, Repair]] = {}
         self._raging = False
+        self._lasting: Lasting | None = None
         self._of_workers = OF_A_WORKER * bool(trial.hardware.workers)
         self._sites = [(cell.home, cell.site_disk) for cell in trial.fleet.cells if cell.site_disk]
         # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
@@ -91,7 +92,7 @@ class Strikes:
         kinds += rng.choices(OF_A_SITE, (3, 1), k=rng.randint(1, 4)) if self._sites else ()
         gap_s, for_s = rng.choice((0.2, 0.6, 1.5)), rng.uniform(5, 20)
         lasting, self._raging = draw_lasting(trial, rng, for_s, self._say), True
-        end_s = trial.now_s + for_s
+        self._lasting, end_s = lasting, trial.now_s + for_s
         while trial.now_s < end_s:
             kind = rng.choice(kinds)
             self._strike(kind, rng.choice((0.3, 1.5, 5, *[LONG_CUT_S] * (kind in (*LATE, *OF_A_SITE)))) * rng.random())
@@ -104,23 +105,33 @@ class Strikes:
             for kind in rng.choices(kinds, k=rng.randint(0, 3)):
                 self._strike(kind, 1)
             trial.run_for(1)
-        self._raging = False
-        for number in list(self._repairs):
-            self._repair(number)
+        self._calm()
         if lasting is not None:
             return self._outlast(lasting, any(kind in CAST_DOUBT for kind in self._counts - struck), prefill_s)
         return trial.now_s + RESUME_WITHIN_S + prefill_s
 
+    def call_off(self) -> None:
+        self._calm()
+        if self._lasting is not None:
+            self._lasting.end()
+
+    def _calm(self) -> None:
+        self._raging = False
+        for number in list(self._repairs):
+            self._repair(number)
+
     def _outlast(self, lasting: Lasting, store_troubled: bool, prefill_s: float) -> float:
         """The cells serve while it lasts. Riders who must wait for that server are served within 5 s of its repair."""
-        trial, must_serve = self._trial, lasting.leaves_a_way(store_troubled)
+        trial, cells = self._trial, self._trial.scenario.cells
+        must_serve = [cell for cell in cells if lasting.leaves_a_way(store_troubled, cell)]
         self._counts[f"lasting {lasting.kind}"] += 1
         # A cell may first go to the ailing server, and so needs the time of one more failover.
         waits_from_s = trial.now_s + 2 * RESUME_WITHIN_S + prefill_s
         trial.run_to(waits_from_s + LONGEST_WAIT_S + CALM_S / 2 if must_serve else waits_from_s - prefill_s)
-        if must_serve:
+        if must_serve == cells:
             lasting.end()
             return waits_from_s
+        trial.waits_sooner_s = dict.fromkeys(must_serve, waits_from_s)
         lasting.judge_waiting()
         doubting = any(record.unmerged for cell in trial.scenario.cells if (record := trial.record(cell)))
         if doubting and trial.fleet.retention_s < LONGEST_FAULT_S:

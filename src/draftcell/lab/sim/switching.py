@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from draftcell.lab.sim.machine import Machine
+from draftcell.lab.sim.served import SLOT_S, primaries
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ModelSettings, PilotSettings
 
@@ -15,9 +16,21 @@ SPARE_LINKS_S = 3.0
 
 def apply(trial: Trial, model: ModelSettings, pilot: PilotSettings | None = None) -> None:
     """Each server goes on with its engine until it starts again."""
+    if not any(row["event"] == "model" for row in trial.rows):
+        _note_leads(trial, {})
     for each in (model, pilot.model) if pilot else (model,):
         trial.note(trial.world.now, "model", seed=each.seed)
     trial.reload(replace(trial.fleet, model=model, pilot=pilot))
+
+
+def _note_leads(trial: Trial, before: dict[int, list[int]]) -> None:
+    alike: dict[int, list[int]] = {cell: [] for cell in trial.scenario.cells}
+    for primary, cell, _ in primaries(trial):
+        others = (each for each in trial.machines.values() if each is not primary)
+        alike[cell] = [each.number for each in others if each.verifier.seed == primary.verifier.seed]
+    for cell in (cell for cell in alike if alike[cell] != before.get(cell)):
+        trial.note(trial.world.now, "lead", cell=cell, alike=alike[cell])
+    trial.world.after(SLOT_S, lambda: _note_leads(trial, alike))
 
 
 def outdated(trial: Trial) -> list[Machine]:

@@ -7,7 +7,7 @@ from typing import Any, NoReturn
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
-from draftcell.lab.sim.erasures import Erasures
+from draftcell.lab.sim.erasures import Erasures, Quirk
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.findings import Excuse, Harm, TextError
 from draftcell.lab.sim.ledger import Ledger
@@ -26,9 +26,11 @@ class Trial(Cluster):
     ) -> None:
         super().__init__(scenario, fleet or fleet_for(scenario, control), hardware, seed)
         self.excused: defaultdict[Excuse, set[bytes]] = defaultdict(set)
+        self.waits_sooner_s: dict[int, float] = {}  # for cells that a storm has left alone since then
         self.ledger = Ledger(self)
-        self.erasures = Erasures(self)
-        self.watch = Watch(self, self.ledger.served, self.erasures)
+        self.quirks: set[Quirk] = set()
+        self.erasures = Erasures(self, self.quirks)
+        self.watch = Watch(self, self.ledger, self.erasures)
         self.watch.on_shown.append(self.ledger.note)
         self.erased = self.watch.erased
         self.faults = Faults(self)
@@ -49,20 +51,36 @@ class Trial(Cluster):
         """
         self.run_for(CALM_S)
         scenario = self.end()
-        # A script may drive phones of its own, which leave no trace in the history but what was stored for them.
-        asked = {row["session"] for row in self.rows if row["event"] == "ask"}
-        rows = [row for row in self.history() if row["event"] != "stored" or row["session"] in asked]
-        self._judge_errors(rows)
         checker = Checker(scenario, self.fleet.control.policy, waits_from_s=waits_from_s)
         checker.outsiders, checker.erased = outsiders, {session.hex() for session in self.erased}
-        rows = self.expect(checker, rows)
-        for promise, verdict in checker.judge(as_events(rows)).items():
+        checker.waits.sooner_s = self.waits_sooner_s
+        self._judge_text(checker, self._own_rows())
+        for promise, verdict in checker.verdicts.items():
             if not verdict.held:
                 what = f"{promise} was broken {verdict.examples[0]}"
-                if promise in HARMS:
-                    raise TextError(HARMS[promise], what)
                 raise ViolationError(what) if promise == "bench" else LateError(what)
         return checker
+
+    def conclude_text(self) -> None:
+        """For a run that is late already. If a cell cannot be read back, what phones were shown is still judged."""
+        checker = Checker(self.scenario, self.fleet.control.policy)
+        try:
+            self.end()
+            checker.erased = {session.hex() for session in self.erased}
+        except LateError:
+            checker.erased = {row["session"] for row in self.rows if row["event"] == "ask"}
+        self._judge_text(checker, self._own_rows())
+
+    def _own_rows(self) -> list[dict[str, Any]]:
+        """A script may drive phones of its own, which leave no trace in the history but what was stored for them."""
+        asked = {row["session"] for row in self.rows if row["event"] == "ask"}
+        return [row for row in self.history() if row["event"] != "stored" or row["session"] in asked]
+
+    def _judge_text(self, checker: Checker, rows: list[dict[str, Any]]) -> None:
+        self._judge_errors(rows)
+        for promise, verdict in checker.judge(as_events(self.expect(checker, rows))).items():
+            if promise in HARMS and not verdict.held:
+                raise TextError(HARMS[promise], f"{promise} was broken {verdict.examples[0]}")
 
     def _judge_errors(self, rows: list[dict[str, Any]]) -> None:
         """A reply may fail only once it is erased or has expired. That counts as leaving, so its wait is judged."""

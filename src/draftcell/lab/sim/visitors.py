@@ -55,7 +55,7 @@ class Visit(Listener):
     def ended(self, error: ClientError | None) -> None:
         if error is not None and self.session not in self._trial.erased:
             harm = Harm.WRONG if isinstance(error, ContradictionError) else Harm.LOST
-            self._custody.differs(self.session, harm, f"phone {self._name} was told: {error}")
+            self._custody.differs(self.session, harm, f"phone {self._name} was told: {error}", self._reply.tokens)
         self._trial.world.after(0, self.leave)
 
     def leave(self) -> None:

@@ -25,10 +25,9 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Replies, logged
 from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.findings import Harm, TextError
-from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S
+from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S, Ledger
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import Memory
-from draftcell.lab.sim.served import ServedTime
 from draftcell.lab.sim.world import Process, ViolationError
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.protocol.phone import (
@@ -62,7 +61,7 @@ Lengths = dict[bytes, int]  # by session; one that is absent counts as -1
 
 
 class Watch:
-    def __init__(self, cluster: Cluster, served: ServedTime, erasures: Erasures) -> None:
+    def __init__(self, cluster: Cluster, ledger: Ledger, erasures: Erasures) -> None:
         self.checks = 0
         self.erased = erasures.exposed  # so no disk need hold them
         self.recoveries: defaultdict[int, list[int]] = defaultdict(list)  # by cell: its next served slot at each
@@ -76,7 +75,8 @@ class Watch:
         self.on_denied: list[Callable[[Machine, Hello, Wait | Refuse | Error], object]] = []
         self.on_lost: Callable[[bytes, str], object] = self._lost
         self._cluster = cluster
-        self._served = served
+        self._ledger = ledger
+        self._served = ledger.served
         self._erasures = erasures
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         self._retired: set[tuple[str, int]] = set()  # of those
@@ -216,6 +216,9 @@ class Watch:
 
     def _showing(self, machine: Machine, hello: Hello, session: bytes, length: int) -> None:
         cell = hello.cell
+        if self._erasures.outlived(machine, cell, session):  # it is owed afresh
+            self.excuse(session)
+            self._ledger.forget(session)
         if session in self.erased:
             return
         self.checks += 1

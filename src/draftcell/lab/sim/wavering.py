@@ -39,6 +39,7 @@ class WaveringTrial(Trial):
         if self._chance.random() >= CHANCE:
             return None
         self._departures.add((state, token := self._chance.randrange(END_TOKEN + 1, VOCABULARY)))
+        self.quirks.add((token, next_token(next_state(state, token))))
         return token
 
     def expect(self, checker: Checker, rows: list[dict[str, Any]]) -> list[dict[str, Any]]:
