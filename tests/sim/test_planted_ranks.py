@@ -6,8 +6,9 @@ import pytest
 from client import test_vectors
 from planted import BUGS, planted
 from replication import test_copies
-from sim import test_doubt
+from sim import test_doubt, test_expiry_by_line
 from sim import test_scripted_histories as scripted
+from sim.test_vouching import Doubted
 from simulated import LONG, Probe
 
 from draftcell.cell.departures import Departures
@@ -16,8 +17,11 @@ from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
+from draftcell.replication.ageing import Ageing
 from draftcell.replication.primary import Primary
+from draftcell.replication.standby import Standby
 from draftcell.sessions.lines import line_of
+from draftcell.sessions.running_hash import EMPTY
 from draftcell.sessions.session import Session
 
 
@@ -30,6 +34,20 @@ def test_a_move_that_is_not_seated_still_takes_its_new_cells_rank_and_stamp():
     primary = history.sim.primary(1).node.cells[1].replica.role
     moved = primary.table.get(scripted.SESSION)
     assert (moved.rank[0], line_of(moved.touched)) == (primary.membership.record.term, primary.table.line)
+
+
+def test_a_standby_that_lacks_a_vouched_text_does_not_take_its_mark():
+    history = Doubted()
+    history.ask(0.5)
+    history.power_cut()
+    sim = history.sim
+    table = sim.members()[1].node.copies[0].table
+    session = table.hold(scripted.SESSION)
+    session.tokens, session.hashed = session.tokens[:0], (0, EMPTY)
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, LONG, vouch=probe.wait_for(wire.Status).doubt))
+    sim.run_until(lambda: scripted.SESSION in table.cleared, 3, "the mark", step_s=0.0001)
+    assert table.get(scripted.SESSION).tokens.tolist()[: len(history.text)] == history.text
 
 
 def vector(name):
@@ -64,6 +82,15 @@ MUTANTS = {
     "standby-unlisted": (
         partial(test_doubt.split_and_restore, ("s0", "s3")),
         (Primary._steer, " and self._unaccounted_at() is None", ""),
+    ),
+    "forgotten-wins": (partial(FORGOTTEN, "date", False), (Primary.defend, "piece.rank[0] > record.term", "False")),
+    "no-new-line": (
+        test_expiry_by_line.test_a_primary_whose_line_was_closed_elsewhere_keeps_every_session,
+        (Ageing.meet, "self._restamp()", "pass"),
+    ),
+    "mark-first": (
+        test_a_standby_that_lacks_a_vouched_text_does_not_take_its_mark,
+        (Standby._write, "merged = ", "table.cleared |= dict.fromkeys(write.cleared, write.clock); merged = "),
     ),
     "any-epoch": (
         vector("no vouch goes to an epoch below one that had the session"),
