@@ -29,7 +29,7 @@ Reading the code also showed that a second fetch on one link left the first behi
 
 ## What it cost
 
-- A rider who turns back after the old cell has answered needs the other cell's primary, and waits while that is out of reach. If a cut between the two lasts for `retention_s`, she gets `unknown_session`.
+- A rider who turns back after the old cell has answered needs the other cell's primary, and waits while that is out of reach. If a cut between the two lasts for `retention_s`, and [that cell has changed servers](stale-question-ended-a-reply.md), she gets `unknown_session`.
 - Each step of a trail is a round trip and a write. An ordinary move has one step, as before. Neither was timed.
 - Two bytes in each piece that is logged or sent to a standby. Archived sessions that never moved are unchanged.
 

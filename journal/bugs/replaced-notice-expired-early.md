@@ -16,6 +16,8 @@ To save writes, a use renewed a notice only if it was a third of the retention o
 
 Every use of a replaced notice stamps it, once a second at most. Another cell keeps its copy for one second, and its next fetch counts as a use.
 
+A tester of that fix found one more use. A chat's later turns quote its first block, where the mark has been filled in already. A quotation that contains one of the cell's last 32 notices now renews it too.
+
 ## What it cost
 
 One write a second for each replaced notice that is in use. A request that marks another cell's notice usually costs a round trip to that cell, and gets `unknown_notice` sooner if that cell is out of reach. Neither was timed.

@@ -37,3 +37,9 @@ The store and every disk in reach are just as a power cut before the publishing 
 ## The test
 
 `tests/sim/test_notices_in_doubt.py`, where what is left is an expected failure, and `tests/gateway/test_held_notice.py`.
+
+## Two cases that the first fix missed
+
+A tester of the fix cut the second disk's log short, in place of emptying it. Riders got no notice, and the missing server's then expired, since only a cell that knew of some notice kept one from expiring.
+A damaged disk now counts as an emptied one, and every cell in doubt keeps the missing server's latest notice. So after a power cut that tears a write, a cell in doubt holds its notice back until that server returns or one is published.
+`test_a_first_notice_that_only_the_missing_server_has_comes_back` shows both.

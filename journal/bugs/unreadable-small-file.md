@@ -16,9 +16,13 @@ A read error was taken for a fault of the whole folder.
 
 It counts as damage, so the file is written again from the store. An error that does stop a start now names its file.
 
+## A fault in that fix
+
+A tester showed that one passing read error now emptied `erasures`. With the store and the other disks restored, an erased reply was served again. The unreadable file is now renamed, and every later start tries it.
+
 ## What it cost
 
-Nothing.
+Until its next start, such a server goes by the erasures that the store and the other servers have.
 
 ## The test
 

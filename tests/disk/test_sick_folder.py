@@ -11,6 +11,7 @@ from real_fleet import first_tokens, real_fleet, until
 from draftcell.client import Request
 from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.erasure_file import ErasureLog
+from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.lineage import read_stamp
 
 
@@ -62,3 +63,14 @@ def test_erased_text_leaves_a_backup_that_is_copied_over_a_running_servers_folde
         assert fleet.run("erase", "rider").returncode == 0 and b"<private>" in files_bytes(backup)
         shutil.copytree(backup, tmp_path / "b" / "cell-0", dirs_exist_ok=True)
         until(gone, 60)
+
+
+def test_erasures_that_one_start_could_not_read_are_there_at_the_next(tmp_path, monkeypatch):
+    def unreadable(path):
+        raise OSError(5, "Input/output error")
+
+    ErasureLog(tmp_path)._write(erasure := bytes(ERASURE_BYTES))
+    with monkeypatch.context() as patch:
+        patch.setattr("pathlib.Path.read_bytes", unreadable)
+        ErasureLog(tmp_path)._write(b"")
+    assert ErasureLog(tmp_path).load_erasures() == erasure

@@ -131,3 +131,24 @@ def test_a_flood_for_a_worker_that_is_behind_closes_only_its_own_link():
             shared.Phone(end, 2).received(b"a draft")
             end.flush()
     assert list(end.links) == [2] and closed == [shared.BEHIND]
+
+
+def test_a_phone_that_is_slow_to_read_gets_the_end_of_its_file(tmp_path, monkeypatch):
+    def fetch(port, tls, digest):
+        with connect(port, tls, cramped=True) as link:
+            link.sendall(f"GET /?file={digest} HTTP/1.1\r\n\r\n".encode())
+            got = b""
+            while not got.endswith(b"end") and (more := link.recv(4096)):
+                got += more
+                time.sleep(0.02)
+            return got
+
+    async def scene():
+        downloads, held, settings = Downloads(), hold("table", bytes(200_000) + b"end"), local_tls(tmp_path)
+        downloads.files, downloads.bytes_s = {held.file.sha256: held}, 1e9
+        with closing(await listen("127.0.0.1", 0, None, tls=server_context(settings), divert=downloads.protocol)) as it:
+            where = it.sockets[0].getsockname()[1], client_context(settings)
+            assert (await asyncio.to_thread(fetch, *where, held.file.sha256)).endswith(held.plain)
+
+    monkeypatch.setattr("draftcell.server.front.downloads.HELLO_WITHIN_S", 0.05)
+    uvloop.run(scene())

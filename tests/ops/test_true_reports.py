@@ -1,5 +1,6 @@
 """A command's words and exit code hold with a server that is dead, paused, stalled or refusing its token."""
 
+import asyncio
 import json
 import signal
 from contextlib import AbstractAsyncContextManager
@@ -10,7 +11,7 @@ from ops.test_restart import ring
 from real_fleet import real_fleet
 
 from draftcell import __version__
-from draftcell.admin.client import AbsentError, AdminError
+from draftcell.admin.client import AbsentError, AdminClient, AdminError
 from draftcell.admin.groups import needed
 from draftcell.cli import drain, recover, restart, status, upgrade
 from draftcell.errors import UserError
@@ -142,3 +143,15 @@ def test_a_drain_is_undone_if_another_began_while_it_looked(monkeypatch):
     with pytest.raises(SystemExit) as exited:
         drain.drain("s1")
     assert (exited.value.code, calls) == (1, ["POST", "DELETE"])
+
+
+@pytest.mark.cluster
+def test_a_hub_tells_erase_its_edition_so_that_no_added_server_is_missed(tmp_path):
+    async def erase(settings):
+        body = b'{"phone": "ada", "id": "0000000000000001"}'
+        async with AdminClient(settings) as admin, admin.request("POST", settings.servers[0], "/erase", 30, body) as it:
+            return json.loads(await it.read())["edition"]
+
+    with real_fleet(tmp_path, "ab", workers={"a": 2}, start_s=90) as fleet:
+        assert fleet.run("apply").returncode == 0
+        assert asyncio.run(erase(fleet.settings)) == json.loads(fleet.http("a", "/status")[1])["edition"] != ""

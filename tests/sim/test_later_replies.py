@@ -83,3 +83,12 @@ def test_a_later_reply_is_spared_although_its_primary_has_restarted():
     heal()
     sim.run_for(15)
     assert holders(sim, LATER)
+
+
+def test_a_later_request_from_a_gateways_memory_goes_too():
+    sim, heal = erased_during_a_cut()
+    recalled = wire.Request(EARLIER.prompt, 2, 5, circle=wire.Circle(bytes(16), 0, ()))
+    sim.watch.erased.add(name := reply(sim, wire.Ask(1, recalled)).all(wire.Admit)[0].session)
+    heal()
+    sim.run_for(15)
+    assert sim.primary().node.copies[0].table.get(name) is None

@@ -49,3 +49,15 @@ def test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use():
     for idle_s in 12, 42:
         sim.run_for(idle_s)
         assert answer(App(sim, f"rider{idle_s}"), [mark, "?"]) == target(request_of([f"{CLOSED}?"]))
+
+
+def test_a_replaced_notice_stays_while_a_chat_quotes_it():
+    sim = quiet(retention_s=15)
+    publish(sim, CLOSED)
+    app = App(sim)
+    mark = app.notice().spelled
+    publish(sim, OPEN)
+    for turn in range(6):
+        assert answer(app, [mark, f"{turn}?"])
+        sim.run_for(5)
+    assert answer(App(sim, "other"), [mark, "?"]) == target(request_of([f"{CLOSED}?"]))

@@ -88,3 +88,25 @@ def test_nor_at_a_cut_off_site_that_restarts():
     sim.faults.inject("kill", sim.machines[HOME])()
     sim.run_for(5)
     assert told(sim) == CLOSED
+
+
+@pytest.mark.parametrize("damaged", [False, True])
+def test_a_first_notice_that_only_the_missing_server_has_comes_back(damaged):
+    sim = running(1, servers=3, retention_s=RETENTION_S, for_s=3)
+    backup = sim.machines["s1"].folder.copy()
+    backup[0].intact = not damaged
+    mend = sim.store.cut_off(None)
+    sim.faults.inject("kill", sim.machines["s2"])
+    sim.run_for(2)
+    publish(sim, CLOSED)
+    starts = [sim.faults.kill(machine) for machine in sim.machines.values()]
+    mend()
+    sim.machines["s1"].folder.contents = backup
+    sim.watch.give_up()
+    for start in starts[1:]:
+        start()
+    sim.run_for(2 * RETENTION_S + 5)
+    assert not damaged or told(sim) is None
+    starts[0]()
+    sim.run_for(5)
+    assert told(sim) == CLOSED

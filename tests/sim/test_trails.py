@@ -7,8 +7,11 @@ import pytest
 from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
 from simulated import LONG, Probe
 
+from draftcell.cell.departures import Departures
 from draftcell.engine.seating.migration import Migration
+from draftcell.engine.seating.trail import Fate, fate
 from draftcell.protocol import phone as wire
+from draftcell.protocol.peer import Fetch
 
 
 def visit(sim, cell, shown, from_cell):
@@ -166,3 +169,44 @@ def test_an_unmarked_copy_is_not_served_for_a_reply_that_its_last_cell_lacks():
     sim, early = expired_only_in_its_last_cell()
     sim.primary().node.copies[0].table.hold(SESSION).left = None  # as 0.5.0 left it
     assert resume(Probe(sim), early, from_cell=4).wait_for(wire.Error).code == "unknown_session"
+
+
+def test_a_question_that_waits_out_a_pause_costs_no_reply():
+    sim = fleet(retention_s=15)
+    early = leave(sim, begin(sim))
+    resume(Probe(sim, cell=4, name="other"), [], from_cell=0).wait_for(wire.Error)  # so the link is open
+    wake = sim.faults.inject_into("pause", [sim.machines[name] for name in WEST])
+    away = resume(Probe(sim, cell=4), early, from_cell=0)
+    sim.run_for(0.3)
+    leave(sim, away)
+    sim.run_for(20)
+    wake()
+    sim.run_for(3)
+    assert sim.primary(0).node.copies[0].table.get(SESSION).left
+    visit(sim, 0, early, from_cell=None)
+
+
+def test_a_copy_that_began_apart_does_not_pass_for_one_that_never_arrived():
+    sim = fleet()
+    (first := Probe(sim, cell=2)).ask(LONG)
+    sim.run_for(0.2)
+    there = resume(Probe(sim, cell=4), leave(sim, first), from_cell=2)
+    there.wait_for(wire.Admit)
+    leave(sim, there)
+    sim.watch.excuse(SESSION)  # cell 0 has no trace of that text
+    never_taken(sim)
+    primary, left = sim.primary(4).node.cells[4].service.primary, sim.primary(0).node.copies[0].table.get(SESSION).left
+    primary.unanswered.clear()  # as after a failover
+    assert fate(primary, "probe", wire.Resume(1, SESSION, left.length), left) is Fate.UNTAKEN
+
+
+def test_a_question_that_comes_by_two_ways_gets_the_reply_by_both(monkeypatch):
+    sim, sent = fleet(), []
+    leave(sim, begin(sim))
+    cell, clock = sim.primary(0).node.cells[0], sim.primary(4).node.copies[4].table.clock
+    monkeypatch.setattr(Departures, "_send", lambda self, service, sender, fetch, answer: sent.append(answer.piece))
+    departures = Departures(cell.context, sim.primary(0).node.resources, bool)
+    for sender in "s4", "s1":
+        departures.asked(sender, Fetch(0, SESSION, 4, "probe", 7, clock=clock), cell.service, cell.context.clock.time())
+    sim.run_for(1)
+    assert sent[0] is not None and sent == [sent[0]] * 2

@@ -69,15 +69,18 @@ class Departures:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
         elif session is not None:
-            if session.left not in (None, fetch.untaken):
+            left = session.left
+            again = left and (left.cell, left.stamp, left.migration) == (fetch.for_cell, fetch.clock, fetch.migration)
+            if left not in (None, fetch.untaken) and not again:  # a question may come by several ways
                 answer.left = session.left
             else:
                 answer.piece = replace(session.piece(0), touched=0, rank=(0, 0), left=None)  # those are this cell's
-                if not notice:
+                if not (notice or again):
                     service.session_manager.moved_away(fetch.phone, fetch.session, now)
                     self._left(fetch.phone)
                     rank = session.rank = primary.next_rank(session.rank)
-                    session.left = Departure(fetch.for_cell, fetch.clock, session.moves, len(session.tokens), rank)
+                    copy = session.moves, len(session.tokens), rank
+                    session.left = Departure(fetch.for_cell, fetch.clock, *copy, fetch.migration, fetch.had)
             service.scheduler.touch(session)
         return answer
 

@@ -6,6 +6,7 @@ Whatever it loses, the record store or another server brings back.
 import asyncio
 import logging
 import os
+import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -20,6 +21,7 @@ from draftcell.sessions.erasures import unpack
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
+UNREAD = f"{ERASURES}-unread-"  # each start tries these again. They hold no text.
 
 
 class ErasureLog:
@@ -34,6 +36,11 @@ class ErasureLog:
             bodies = [body or b"" for _, _, body in scan(self._path.read_bytes() if self._left else b"")]
         except OSError:
             bodies = [b""]
+            with suppress(OSError):  # it may be sound, and the only one to have some erasure
+                self._path.rename(folder / f"{UNREAD}{secrets.token_hex(4)}")
+        for path in folder.glob(f"{UNREAD}*"):
+            with suppress(OSError):
+                bodies += {body for _, _, body in scan(path.read_bytes()) if body}.difference(bodies)
         self._synced = b"".join(body for body in bodies if len(body) == ERASURE_BYTES)
         if len(self._synced) < len(bodies) * ERASURE_BYTES:
             log.warning(

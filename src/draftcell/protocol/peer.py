@@ -135,6 +135,8 @@ class Departure(Struct, array_like=True, frozen=True, gc=False):
     moves: Count  # of the copy
     length: Count
     rank: Rank  # which tells it from any other time that the copy was handed on
+    migration: int = 0  # the one `Fetch` whose answer has the copy
+    had: Count = 0  # as in that `Fetch`
 
 
 class Piece(Struct, array_like=True, gc=False):
@@ -421,6 +423,7 @@ class Fetch(Message):
     clock: Stamp = 0  # of the asking cell
     after: Departure | None = None  # from another cell to this one, which the asker is following
     untaken: Departure | None = None  # from this cell to one that never took the reply
+    had: Count = 0  # the moves of any copy that the asker has, which may have begun apart from this one
 
 
 class Fetched(Message):

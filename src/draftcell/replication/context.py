@@ -36,6 +36,7 @@ class Context:
     yields: Callable[[], bool] = bool  # to another cell, which this server is bringing back from a power cut
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
     barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
+    unanswered: dict[int, int] = field(default_factory=dict)  # fetches that it gave up, with their stamps
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
     rival: Record | None = None  # the last that deposed this process. Only one server may know it.

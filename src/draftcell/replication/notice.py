@@ -2,7 +2,7 @@
 
 The record has that notice's rank. It may be out of date, since notices are published without the store if need be. But
 each was saved on two disks, so a census that lacks one has it unless another has lost it. A census that finds an
-emptied disk therefore supposes a notice above all that it has (`claims`).
+emptied or damaged disk therefore supposes a notice above all that it has (`claims`).
 """
 
 from draftcell.protocol.peer import OPERATOR, Rank, Wait
@@ -34,7 +34,7 @@ class NoticeRank:
     def saved(self, rank: Rank) -> None:
         """That is the latest on the cell's disks. Call this at every tick in which the cell is served."""
         self.latest = max(self.latest, rank) if self._doubt.missing else rank
-        if self._doubt.missing and any(self.latest):  # the missing server's may be current, so it must not expire
+        if self._doubt.missing:  # the missing server's may be current, so it must not expire
             table = self._table
             wait = Wait(waits.LATEST_NOTICE, owner(OPERATOR), 0, None, table.line)
             if self._waited_in != table.clock:

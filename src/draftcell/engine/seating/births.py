@@ -27,7 +27,9 @@ class Births:
         self._clock = clock
 
     def note(self, session: Session, ask: Ask) -> None:
-        """One that quotes earlier sessions has their text, and so is as old as they are."""
+        """One that quotes earlier sessions has their text, and so is as old as they are. One from memory has no age."""
+        if ask.request.circle and ask.request.circle.erasures is not None:
+            return
         began, now = self._began, self._clock.time()
         passages = ask.passages if isinstance(ask, Compose) else []
         quoted = [began.get(each.session, (-inf, -inf)) for each in passages if isinstance(each, Blocks | Said)]

@@ -19,6 +19,8 @@ from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
 
+UNANSWERED_KEPT = 100_000
+
 
 def _overrules(resume: Resume, theirs: Piece, ours: Session) -> bool:
     """Whether the old cell's text replaces another that this cell began for the same request, and never handed on.
@@ -42,6 +44,7 @@ class Migration:
     after: Departure | None = None  # which led there
     behind: int = 0  # the cell whose copy has that departure
     number: int = 0
+    stamp: int = 0
     until: float = 0.0
 
     @property
@@ -102,7 +105,8 @@ class Migrations:
         migration.until = now + ABSENT_S + context.longest_round_trip_s(holders)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
-        fetch.text_hash, fetch.clock = resume.text_hash, context.copy.table.clock
+        migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
+        fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
         for name in holders:
             context.send(name, replace(fetch, detour=connection.move_overdue, after=after, untaken=untaken))
         return True
@@ -122,6 +126,9 @@ class Migrations:
     def cancel(self, connection: PhoneConnection) -> None:
         if (migration := self._by_connection.pop(connection, None)) is not None:
             del self._migrations[migration.number]
+            (unanswered := self._context.unanswered)[migration.number] = migration.stamp
+            if len(unanswered) > UNANSWERED_KEPT:
+                del unanswered[next(iter(unanswered))]
 
     def answered(self, fetched: Fetched) -> Migration | None:
         """The migration, if this answer settles it."""
@@ -130,7 +137,7 @@ class Migrations:
             return None
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
-        self.cancel(migration.connection)
+        del self._migrations[migration.number], self._by_connection[migration.connection]
         if not fetched.left:
             migration.connection.origin_missed_at = inf
         return migration

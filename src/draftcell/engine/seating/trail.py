@@ -33,7 +33,9 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure) -> Fate
     """
     table, doubt = primary.table, primary.doubt
     copy = table.owned(phone, request.session)
-    if copy is not None and copy.moves > left.moves:
+    if primary.unanswered.get(left.migration) == left.stamp:
+        return Fate.UNTAKEN
+    if copy is not None and copy.moves > left.moves and (copy.moves > left.had or len(copy.tokens) >= left.length):
         return Fate.TAKEN
     cleared = request.position <= left.length and (request.vouch == doubt.name or not doubt.left_s)
     if doubt.missing and lines.line_of(left.stamp) != table.line and not cleared:

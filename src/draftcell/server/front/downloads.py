@@ -27,6 +27,7 @@ TAKES_GZIP = re.compile(rb"\naccept-encoding:.*gzip", re.IGNORECASE)
 CHUNK_BYTES = 32_768  # acks get in between two of these
 CATCH_UP_S = 0.01  # the front naps, so its timers are late
 STALLED_S = 60.0
+LAST_CHUNKS = 4  # that TLS and the kernel may still hold when a file has been written
 MOST_REQUESTS = 32  # on one connection
 LAST = "Connection: close\r\n"
 TCP_NOTSENT_LOWAT = 25  # `socket` lacks it in a Python that was built for old systems, such as conda-forge's
@@ -83,15 +84,19 @@ class Downloads:
             # Or the kernel would take megabytes for each phone that is slow to read.
             writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, CHUNK_BYTES)
             writer.transport.set_write_buffer_limits(1)  # so that nothing is left to wait for at the close
-            left = MOST_REQUESTS
+            left, quiet_s = MOST_REQUESTS, HELLO_WITHIN_S
             while left:
-                request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), HELLO_WITHIN_S)
+                request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), quiet_s)
                 if not (asked := REQUEST_LINE.match(request)):
                     break
                 head, body = answer = self._answer(asked[2].decode(), TAKES_GZIP.search(request) is not None)
                 left = 0 if answer is MISSING else left - 1
                 await self._send(writer, f"{head}{'' if left else LAST}Content-Length: {len(body)}\r\n\r\n".encode())
                 await self._send(writer, body if asked[1] == b"GET" else b"")
+                if asked[1] == b"GET" and answer is not MISSING:
+                    quiet_s = LAST_CHUNKS * STALLED_S
+            if quiet_s > HELLO_WITHIN_S:
+                await asyncio.wait_for(reader.read(1), quiet_s)  # the phone hangs up once it has the end
             writer.close()
             return
         writer.transport.abort()

@@ -17,6 +17,7 @@ from draftcell.server.admin import CELL
 from draftcell.server.hub.crew import STARTING
 from draftcell.server.hub.life import Life
 from draftcell.server.hub.metrics import joined_metrics
+from draftcell.settings import edition_number
 
 if TYPE_CHECKING:
     from draftcell.server.hub.parent import Parent
@@ -64,7 +65,8 @@ class ParentAdmin:
         answers = await self._change(request)
         if (answer := _worst(answers)).status == web.HTTPOk.status_code:
             parts = [msgspec.json.decode(_body(each), type=Erased) for each in answers.values()]
-            erased = Erased(sum(part.sessions for part in parts), all(part.recorded for part in parts))
+            edition = max((part.edition for part in parts), key=edition_number)
+            erased = Erased(sum(part.sessions for part in parts), all(part.recorded for part in parts), edition)
             answer.body = msgspec.json.encode(erased)
         return answer
 
