@@ -557,16 +557,19 @@ class SessionManager:
             return False
         if self._overdrawn(connection, ticket, session.id, request, now):
             return False
-        engine = None if session.tokens else self._engines.choose(connection.tokenizer)
+        seat = self._seats.by_phone.get(connection.phone)
+        begun = session.tokens or (seat is not None and seat.job is not None and seat.session is session)
+        engine = None if begun else self._engines.choose(connection.tokenizer)
         engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
         if not readable(engine_id, connection.tokenizer):
             self._scheduler.outbox.post(connection, Error(ticket, "bad_request", OTHER_MODEL))
             return False
         if not session.finish and self._engines.lost(engine_id, now):
             self._scheduler.show(connection, resume, session, now)
+            if session.tokens:  # so even an ask has now been admitted
+                self._holds.requests.setdefault(connection, (resume, now))
             self._refuse(connection, ticket, (RETRY_S, NO_ENGINE), now)
             return False
-        seat = self._seats.by_phone.get(connection.phone)
         while seat is None and not new and self._seats.crowded(self._room.for_resumes()):
             if not self._free_overstayed(connection.phone, now):
                 break
