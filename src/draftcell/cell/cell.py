@@ -253,7 +253,7 @@ class Cell:
             for session in filter(None, map(self.context.copy.table.get, message.spent_s)):
                 self._resources.listener.accounts.followed(session.head.phone, message.spent_s[session.id], now)
         elif service is not None and isinstance(message, peer.Reminder):
-            service.engines.hear_of(message.engine, [sender.name])
+            service.engines.reminded(message.engine, sender.name, now)
         elif service is not None and isinstance(message, Stock):
             service.scheduler.placement.stocked(sender.name, message)
         elif service is not None and isinstance(message, peer.Fetched):

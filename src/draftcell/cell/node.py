@@ -147,6 +147,10 @@ class Node:
                     self._listener.confirm(connection)
             elif settings.id in self.copies or self.me.name in fleet.candidates(settings):
                 self._hold(settings)
+        if self.lender.engine.outdated:  # so a restart may come before any primary's poll
+            for number, cell in self.cells.items():
+                if any(each.engine == self.resources.prefill.engine for each in _running(cell)):
+                    self.lender.texts.count_on(number, True, self._clock.time())
 
     def _place_engine(self, fleet: Fleet) -> None:
         """A pilot's model stays one until it becomes the fleet's. So no cell gives it once the pilot is undone."""
@@ -157,7 +161,8 @@ class Node:
         )
         self._piloted |= name in resources.pilot_servers and resources.model == fleet.model_of(name)
         pilot = self._piloted and resources.model != replace(fleet, pilot=None).model_of(name)
-        self.lender.engine = Engine(resources.prefill.engine, verifier.obeys, verifier.context_tokens, pilot)
+        outdated = resources.model != fleet.model_of(name)
+        self.lender.engine = Engine(resources.prefill.engine, verifier.obeys, verifier.context_tokens, pilot, outdated)
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""
@@ -179,7 +184,7 @@ class Node:
         """Call before its first tick."""
         if standing.draining:
             self.drain()
-        self._emptied, self._piloted = standing.emptied, standing.piloted
+        self._emptied, self._piloted = standing.emptied, standing.piloted or self._piloted
         self._place_engine(self.resources.fleet)
 
     def stop(self) -> None:
@@ -203,7 +208,7 @@ class Node:
         """Other servers' sessions depend on its cache or its engine, or on its phones' links."""
         now = self._clock.time()
         hosting = self.resources.prefill.needed and self.lender.texts.live(now) > 0
-        return hosting or self.lender.texts.kept(now) or any(cell.relay.bridging(now) for cell in self.cells.values())
+        return hosting or self.lender.texts.kept or any(cell.relay.bridging(now) for cell in self.cells.values())
 
     def running_out(self) -> bool:
         """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s.
@@ -212,7 +217,7 @@ class Node:
         """
         unsafe = any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
         now, texts = self._clock.time(), self.lender.texts
-        return unsafe or texts.kept(now) or (self.resources.prefill.needed and texts.live(now) > 0)
+        return unsafe or texts.kept or (self.resources.prefill.needed and texts.live(now) > 0)
 
     def discard(self) -> None:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""
@@ -263,7 +268,7 @@ class Node:
         draining, helping = self.resources.draining, self._helping()
         status = ServerStatus(self.me.name, self.me.start, draining, problem, cells, found, "", helping, __version__)
         status.engine = self.resources.verifier.fingerprint
-        status.outdated = self.resources.model != self.resources.fleet.model_of(self.me.name)
+        status.outdated = self.lender.engine.outdated
         return status
 
     def stored(self, cell_id: int) -> list[StoredSession] | None:

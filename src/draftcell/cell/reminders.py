@@ -1,6 +1,9 @@
 """A verifier whose engine a cell's replies need says so once that cell's primary has stopped polling it.
 
 It may be far from the cell, having come with a rider. The next primary would then never think of asking it.
+
+Silence frees only a verifier that would come back from a restart with the same engine. One that would not waits for a
+primary's word, and these reminders ask for that.
 """
 
 from collections.abc import Callable
@@ -20,6 +23,11 @@ class Reminders:
             return
         resources, self._due_at = self._resources, now + LATE_S
         for cell, guest in resources.lender.texts.cells.items():
-            unpolled = guest.sessions and now < guest.kept_until < now + PROMISED_RESUME_S - ANSWER_S
-            for name in resources.holders(cell) if unpolled else ():
-                self._send(name, Reminder(cell, resources.prefill.engine))
+            if guest.kept_at is None or now < guest.kept_at + ANSWER_S:
+                continue
+            silent = now > guest.kept_at + PROMISED_RESUME_S
+            if silent and not (resources.lender.engine.outdated and resources.holders(cell)):
+                guest.kept_at = None
+            elif silent or guest.sessions:
+                for name in resources.holders(cell):
+                    self._send(name, Reminder(cell, resources.prefill.engine))

@@ -162,7 +162,7 @@ class Service:
         loads = self._seats_elsewhere, lambda: resources.lender.hosted, lambda: placement.borrowed * self.guard.roomy
         placement.full = lambda: self.guard.roomy and placement.at_home >= capacity.sessions(resources.cost)
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
-        self.engines = engines.Engines(placement, self.helpers, self._among_engines)
+        self.engines = engines.Engines(table, placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
         self.session_manager.board.tell_helpers = self._foretell
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
@@ -183,8 +183,8 @@ class Service:
         hosted = placement.ready & ~placement.unadmitted & handed
         for seat, text in placement.texts.items() if self._resources.prefill.needed else ():
             self._resources.lender.texts.keep(self._context.cell, text, now, bool(hosted[seat]))
-        needed = self._resources.prefill.engine in self.scheduler.placement.needed_engines()
-        self._resources.lender.texts.count_on(self._context.cell, needed and not self.engines.usual, now)
+        if self.session_manager.inherited:  # or it has never served, and knows no better than the last primary
+            self._resources.lender.texts.count_on(self._context.cell, self.engines.keeps_own(), now)
         self.session_manager.close(now)
         self._resources.prefill.budget.refresh(now)
         self.scheduler.outbox.close()
@@ -198,6 +198,8 @@ class Service:
             if first:  # the seats that it has inherited now hold what was kept warm here
                 resources.lender.texts.forget_cell(self._context.cell, now)
                 resources.prefill.budget.claim(self._context.cell, 0, now)
+            kept = resources.lender.engine.outdated and self.engines.keeps_own()
+            resources.lender.texts.count_on(self._context.cell, kept, now)
             self.scheduler.replan(now)
             self.guard.tick(now, elapsed_s)
             self.scheduler.controller.floor.level = self.guard.level

@@ -29,3 +29,4 @@ class Engine(Struct, array_like=True, frozen=True, gc=False):
     obeys: frozenset[str] = frozenset()
     context_tokens: int = 0
     pilot: bool = False  # it runs a model that only the pilot's stations should give
+    outdated: bool = False  # its server's settings name another model, which a restart will load

@@ -8,7 +8,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import Verdict
 from draftcell.protocol.lending import Excerpt, Rank, Warm
-from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S, STATUS_EVERY_S
+from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
@@ -27,7 +27,7 @@ class GuestCell:
     swept: int = 0  # the count of sweeps at that poll
     cold: bool = True
     sessions: int = 0  # that it counts on this verifier to check
-    kept_until: float = 0.0  # its replies may have no other verifier of their engine
+    kept_at: float | None = None  # when it said that its replies may have too few other verifiers of their engine
 
 
 class GuestTexts:
@@ -135,10 +135,11 @@ class GuestTexts:
 
     def count_on(self, cell: int, kept: bool, now: float) -> None:
         """The mark lasts through a failover, after which the next primary says whether it still holds."""
-        self.cells[cell].kept_until = now + PROMISED_RESUME_S if kept else 0.0
+        self.cells[cell].kept_at = now if kept else None
 
-    def kept(self, now: float) -> bool:
-        return any(now < guest.kept_until for guest in self.cells.values())
+    @property
+    def kept(self) -> bool:
+        return any(guest.kept_at is not None for guest in self.cells.values())
 
     def live(self, now: float) -> int:
         """How many of the texts are being checked here."""
