@@ -11,6 +11,10 @@ class History:
     def __init__(self, path: Path) -> None:
         self._file = path.open("ab")
 
+    @property
+    def closed(self) -> bool:
+        return self._file.closed
+
     def add(self, t: float, event: str, **keys: object) -> None:
         self._file.write(msgspec.json.encode({"t": t, "event": event, **keys}) + b"\n")
 

@@ -18,6 +18,8 @@ from draftcell.protocol.admin import ServerStatus
 from draftcell.records.client import opened_for_command
 from draftcell.settings import Fleet
 
+MOST_ROLLS = 3  # since a server that crashes in its turn comes back with the old model
+
 
 def switch_model(
     *,
@@ -51,10 +53,13 @@ def switch_model(
 
 
 async def _switch(path: Path, fleet: Fleet, without: list[str], timeout_s: float) -> int:
-    outdated = [name for name, status in (await _running(fleet)).items() if status.outdated]
-    if outdated and (code := await roll(fleet, outdated, without, timeout_s=timeout_s)):
-        return code
-    running = await _running(fleet)
+    running, tried = await _running(fleet), set[int]()
+    for _ in range(MOST_ROLLS):
+        if outdated := [name for name, status in running.items() if status.outdated and status.start not in tried]:
+            tried |= {running[name].start for name in outdated}
+            if code := await roll(fleet, outdated, without, timeout_s=timeout_s):
+                return code
+            running = await _running(fleet)
     for engine in dict.fromkeys(status.engine for status in running.values() if status.engine):
         print(f"[{engine}] runs on {some([name for name, status in running.items() if status.engine == engine])}")
     done = {name for name, status in running.items() if status.edition == fleet.edition and not status.outdated}

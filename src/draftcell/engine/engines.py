@@ -20,9 +20,7 @@ from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 from draftcell.sessions.table import Table
 
 BACKED = 2  # verifiers
-AWAY_S = (
-    30  # of service, for which an unfinished reply with no seat counts as running: a client's usual patience.
-)
+AWAY_S = 30  # of service, for which an unfinished reply with no seat counts as running: a client's usual patience.
 
 
 class Reach(NamedTuple):

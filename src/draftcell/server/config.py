@@ -10,6 +10,7 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.server.corpus import glance
 from draftcell.server.front.downloads import check_file
 from draftcell.server.front.wire import Options
+from draftcell.server.outgoing import Outgoing
 from draftcell.server.provider import Provider
 from draftcell.settings import Fleet, ServerSettings, check_addresses
 
@@ -23,6 +24,7 @@ class Launch:
     history: Path | None = None
     via: dict[str, str] = field(default_factory=dict)  # from a peer's name, or any host:port, to host:port
     workers: int | None = None
+    outgoing: Outgoing | None = None  # which it loads in place of its settings' model
 
 
 class Config:
@@ -32,7 +34,8 @@ class Config:
         self.launch, self.fleet, self.security = launch, fleet, security
         (self.server,) = [server for server in fleet.servers if server.name == launch.name]
         self.number = fleet.servers.index(self.server)
-        self.model = fleet.model_of(launch.name)
+        self.model = launch.outgoing.model if launch.outgoing else fleet.model_of(launch.name)
+        self.pilot = launch.outgoing.pilot if launch.outgoing else launch.name in fleet.pilot_servers()
         self.host = launch.listen or self.server.host
         self.provider = Provider(launch.name, security.credentials.riders, launch.data)
         self.provider.start(fleet.riders)

@@ -23,6 +23,7 @@ from draftcell.replication.context import logger
 from draftcell.server import own_file
 from draftcell.server.config import Config, Launch
 from draftcell.server.later import Deny, LaterEditions, Progress, Question
+from draftcell.server.outgoing import Outgoing, OutgoingFile
 from draftcell.server.preflight import check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
@@ -91,6 +92,7 @@ class Keeper:
         """Call before the phones' port opens, and once the folder is known to be this fleet's."""
         self._config, self._later.deny, self._problem = config, deny, ""
         self._copy = StoreCopy(self._name, self._launch.data, store, self._file.own)
+        self._outdated = config.model != config.fleet.model_of(self._name)
         self._attached.set()
 
     def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
@@ -99,14 +101,15 @@ class Keeper:
         return asyncio.create_task(self._follow())
 
     async def _follow(self) -> None:
-        first = True
+        first, interrupted = True, self._outdated  # in a change of model, in which it must await its turn
         while True:
             async with self._one_at_a_time:
                 self._news.clear()
                 with suppress(UserError):  # it is a concern
                     self._postponed = await self._look() or ""
                 await self._keep()
-            if first and self._pending and not self._unkept:  # it has missed an edition, and holds nothing yet
+            missed = self._outdated and self._name in self._edition.overdue if interrupted else self._pending
+            if first and missed and not self._unkept:  # an edition or its turn, and it holds nothing yet
                 self._signals.restart()
             first = False
             with suppress(TimeoutError):
@@ -116,8 +119,8 @@ class Keeper:
         unsealed = self._edition.id and "the record store's settings await its new secrets" * self._copy.resealing
         for text in filter(None, (self._problem, self._copy.problem, self._spared, self._unkept, unsealed)):
             yield Concern("settings", text, undone=True)
-        if self._pending:
-            yield Concern("settings", f"its new {self._pending} waits for `draftcell restart`")
+        if pending := self._pending or "model" * self._outdated:
+            yield Concern("settings", f"its new {pending} waits for `draftcell restart`")
 
     async def obey(self, order: Order, body: bytes = b"") -> str:
         """Returns the edition in force or a `Progress` as JSON, or what applies only later."""
@@ -235,6 +238,7 @@ class Keeper:
             fleet = self._later.denials().over(fleet)
         later = await self._reload(until_restart(self._config, fleet))
         self._file, self._edition, self._pending, self._spared = file, edition, pending, ""
+        self._outdated = self._config.model != fleet.model_of(self._name)
         self._later.rebase(file, edition, denials_of(fleet))
         await self._later.enforce()
         await self._keep()
@@ -247,9 +251,14 @@ class Keeper:
         return later
 
     async def _keep(self) -> None:
+        config, outgoing = self._config, OutgoingFile(self._launch.data)
         try:
+            if self._outdated and not config.server.disk_only:  # first, or a start could find only the new model
+                await asyncio.to_thread(outgoing.keep, Outgoing(config.model, config.pilot))
             if await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
                 await asyncio.to_thread(write_durably, self._path, pack(self._edition))
+            if not self._outdated:
+                await asyncio.to_thread(outgoing.drop)
             await self._later.keep()
             self._unkept = ""
         except OSError as error:

@@ -10,6 +10,7 @@ from functools import partial
 from typing import NamedTuple
 
 from draftcell.cell.node import Node
+from draftcell.cell.standing import Standing
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
 from draftcell.editions.denials import Denials
@@ -180,6 +181,7 @@ def start_node(
     ports = clock, network, disk, erasures, records, verifier, security.credentials
     former = former_candidates(launch.data)
     node = Node(launch.name, new_start(), fleet, *ports, on_batch, former, worker, config.model)
+    node.succeed(Standing(piloted=config.pilot))
     stack.callback(node.stop)
     stack.callback(clock.stop)
     node.host_concerns = HostChecks(security, store, config.server.host, disk)
@@ -222,9 +224,16 @@ def batch_recorder(config: Config, verifier: Verifier) -> OnBatch | None:
 def _record_batch(
     history: History, server: int, verifier: Verifier, fleet: Fleet, jobs: list[Job], verified: Verified
 ) -> None:
-    if (event := batch_event(verifier, fleet.prefixes, jobs, verified)) is not None:
+    """A history with a gap would mislead the checker, so it ends at the first write that fails."""
+    if history.closed or (event := batch_event(verifier, fleet.prefixes, jobs, verified)) is None:
+        return
+    try:
         history.add(verified.start, "batch", server=server, end=verified.end, **event)
         history.flush()
+    except OSError as error:
+        logger.error("%s: cannot write its history, which ends here: %s", fleet.servers[server].name, error.strerror)
+        with contextlib.suppress(OSError):
+            history.close()
 
 
 def tune_interpreter() -> None:

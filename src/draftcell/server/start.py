@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+from dataclasses import replace
 
 from draftcell.errors import UserError
 from draftcell.net.process import crash
@@ -10,6 +11,7 @@ from draftcell.replication.context import logger
 from draftcell.server.config import Config, Launch, check_config
 from draftcell.server.hub.plan import plan_workers, usable_cores
 from draftcell.server.keeper import Keeper
+from draftcell.server.outgoing import OutgoingFile
 from draftcell.server.process import run_alone
 from draftcell.server.signals import Signals
 
@@ -18,15 +20,19 @@ async def run_server(launch: Launch) -> None:
     keeper = Keeper(launch, signals := Signals())
     asyncio.get_running_loop().set_exception_handler(crash)
     signals.catch(signal.SIGHUP)
+    outgoing = (outgoing_file := OutgoingFile(launch.data)).for_start()
     while not keeper.running:
         fleet = await keeper.first_fleet()
         try:
             check_config(launch, fleet)
-            await _run(Config(launch, fleet, Security(fleet)), keeper, signals)
+            await _run(Config(replace(launch, outgoing=outgoing), fleet, Security(fleet)), keeper, signals)
         except UserError as error:
-            if keeper.running or signals.ending or not await keeper.fetch():
+            if keeper.running or signals.ending or not (outgoing or await keeper.fetch()):
                 raise
-            logger.warning("%s: %s; trying the record store's later settings", launch.name, error)
+            other = "the model that its settings name" if outgoing else "the record store's later settings"
+            logger.warning("%s: %s; trying %s", launch.name, error, other)
+            outgoing = None
+    outgoing_file.drop()
     if signals.again:
         signals.start_again()
 
