@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
+from draftcell.cell.former import Candidates, FormerCandidates
 from draftcell.lab.sim.memory import Memory
 from draftcell.lab.sim.world import Callback, Process, World
 from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
@@ -63,6 +64,7 @@ class CellContents:
         self.logs: list[list[bytes]] = [[]]
         self.archived: dict[bytes, Piece] = {}
         self.erasures = b""  # only at `ERASURES`
+        self.candidates: Candidates = {}  # only at `CANDIDATES`
         self.intact = True
         self.memory = Memory()
 
@@ -74,7 +76,7 @@ class CellContents:
         other = type(self)()
         other.logs, other.archived = [list(log) for log in self.logs], dict(self.archived)
         other.memory, other.intact = self.memory, self.intact
-        other.erasures = self.erasures
+        other.erasures, other.candidates = self.erasures, self.candidates
         return other
 
     def lose_a_frame(self, rng: random.Random) -> bytes | None:
@@ -119,6 +121,7 @@ class CellContents:
 Contents = dict[int, CellContents]
 Texts = dict[bytes, list[int]]  # by session
 ERASURES = -1  # their file is kept in the place of a cell, so backups and wipes carry it
+CANDIDATES = -2  # likewise
 
 
 def in_step_epoch(contents: CellContents) -> int:
@@ -187,6 +190,12 @@ class Folder:
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
         self.append(ERASURES, [packed], done)
+
+    def former_candidates(self) -> FormerCandidates:
+        def keep(known: Candidates) -> None:
+            self.archive(CANDIDATES).candidates = known
+
+        return FormerCandidates(self.archive(CANDIDATES).candidates, keep)
 
     def archive(self, cell: int) -> CellContents:
         return self.contents.setdefault(cell, CellContents())

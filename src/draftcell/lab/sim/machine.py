@@ -106,7 +106,8 @@ class Machine:
         if workers.count == 1:
             ports = process, network, self.folder, self.folder, RecordClient(self._store, self.name, process)
             verifier = NoVerifier() if self._settings.disk_only else self.verifier
-            self.node = Node(self.name, self.member.start, fleet, *ports, verifier, Names(self.staff))
+            former = self.folder.former_candidates()
+            self.node = Node(self.name, self.member.start, fleet, *ports, verifier, Names(self.staff), former=former)
         else:
             self.parent = Nodes(workers, process, self.verifier, self.folder, network)
             self.node, self.parent.fleet = cast("Node", self.parent), fleet
@@ -136,7 +137,8 @@ class Machine:
         parent.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
         worker, start = Worker(parent, number, process), self.member.start + len(parent.process.children) - 1
         ports = process, worker, worker, worker, RecordClient(self._store, self.name, process), worker.port.share
-        worker.node = Node(self.name, start, parent.fleet, *ports, Names(self.staff), worker=(parent.plan, number))
+        former, place = self.folder.former_candidates(), (parent.plan, number)
+        worker.node = Node(self.name, start, parent.fleet, *ports, Names(self.staff), former=former, worker=place)
         parent.workers[number] = worker
         if parent.draining:
             worker.node.drain()

@@ -10,6 +10,7 @@ from draftcell.lab.check.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
 from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.sim import operations
 from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.disk import CANDIDATES
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.faults import OF_A_WORKER, Repair
 from draftcell.lab.sim.lasting import Lasting, draw_lasting
@@ -201,7 +202,8 @@ class Strikes:
             backups = self._custody.backups[machine.name] or [{}]
             contents = backups[-1 - int(rng.random() ** 2 * len(backups))]
         else:
-            contents = {cell: held[cell] for cell in held if kind == "corrupt" and rng.random() < 0.3}
+            cells = (cell for cell in held if kind == "corrupt" and cell != CANDIDATES)
+            contents = {cell: held[cell] for cell in cells if rng.random() < 0.3}
         self._custody.spoil(machine, contents)
 
     def _follow_up(self, kind: str, for_s: float, cell: int) -> None:
