@@ -83,6 +83,16 @@ def test_stopping_the_runner_leaves_no_process(tmp_path, number):
         assert [path.name for path in (tmp_path / "out").iterdir()] == ["process-logs"]
 
 
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_nor_does_stopping_it_while_its_servers_start(tmp_path, number):
+    command = [*DRAFTCELL, "bench", scenario(tmp_path, 60), "--out", tmp_path / "out"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as runner:
+        until(lambda: any("serve" in process.info["cmdline"] for process in processes_in(tmp_path)))
+        runner.send_signal(number)
+        assert "Traceback" not in runner.stderr.read()
+    until(lambda: not processes_in(tmp_path), 5)
+
+
 def test_compare_sets_each_run_beside_the_ceiling(tmp_path):
     shown = draftcell("compare", scenario(tmp_path, 3, warmup_s=1), "verifier-only", "fifo:3", "--out", tmp_path).stdout
     comparison = json.loads((tmp_path / "compare.json").read_text())

@@ -17,7 +17,10 @@ from models.test_real_cell import printed
 from pydantic import BaseModel
 from real_fleet import free_ports
 
+from draftcell.admin.client import AdminClient
+from draftcell.lab.cluster.leads import find_leads
 from draftcell.lab.cluster.processes import running
+from draftcell.settings import load_fleet
 
 pytestmark = [pytest.mark.models, pytest.mark.cluster]
 EXAMPLE = Path(__file__).parents[2] / "examples" / "trip_help"
@@ -85,6 +88,9 @@ def test_tools_and_json_work_on_a_real_cell_and_through_a_failover(runner, tmp_p
             primary_pid = int(await printed(up, r"s0 .* pid (\d+)"))  # the home, which soon leads if it is late
             async with running("gateway", "--fleet", tmp_path / "fleet.toml", "--port", 0) as gateway:
                 await through_the_sdk(await printed(gateway, r"(http://\S+/v1)"))
+            async with AdminClient(fleet := load_fleet(tmp_path / "fleet.toml")) as admin:
+                while (await find_leads(admin, fleet.servers, 10))[0].server != "s0":
+                    await asyncio.sleep(0.2)
             await through_the_example(port, primary_pid)
             await from_a_notice(port + 3)
 
