@@ -20,6 +20,8 @@ Once a history may destroy everything, some losses and revivals are unavoidable.
 
 ## How it works
 
+These are the margins of 0.5.0. They and the excuses [have since been narrowed](narrow-excuses.md).
+
 Time is cut into quarters of a second. One counts as served if a running server says that it serves the cell, and two disks have lately synced a write of it (`served.py`).
 
 Each simulated copy of a cell carries a `Memory` that no server can read: the served moments that it was there for, and the erasures that it has surely heard of. A primary and its standbys in step pool theirs.

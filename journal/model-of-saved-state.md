@@ -8,7 +8,7 @@ Expiry and erasure on one renumbered clock made 18 bugs in 0.4.0, and each patch
     python -m tests.model --histories 200000     # the rules; prints how often each state and excuse was reached
     python -m tests.model all                    # each mutant, with the shortest history that catches it
 
-CI runs 4,000 histories, and one stored history for each mutant.
+CI runs 4,000 histories, and one stored history for each mutant. `test_same_rules.py` holds its merge, stamps, marks and erasures against the product's own functions.
 It leaves out the notes of removed cells, primaries that wake and go on, leases, shares, swaps that time out, edits of the fleet file, lying phones, quoting, and messages that are over 2 s late. A merge and a folder's conversion are each one step, and so is a term's start, but for a takeover that merges late.
 
 ## Converting old folders
@@ -55,7 +55,9 @@ One excuse is not counted: a rider who waits in doubt keeps a matching copy aliv
 **Forgotten epochs.** One attempt lets a primary rank its own session above a copy whose rank is past its own epoch. In 36,000 histories with wrong dates, 19 broke a promise with that rule and 19 without.
 In the model, a disk with a higher epoch forces a new recovery, which is above both copies. The product fences by epoch and ranks by date, so there the rule does meet such copies.
 
-## Mutants that nothing catches
+## Mutants that no history of the model catches
+
+Each is planted in the real code instead, where a script catches it (`tests/sim/test_planted_ranks.py`).
 
 - `forgotten-wins`, as above.
 - `no-new-line`: a primary's own line was closed in 189 histories, and never at one that could still commit.

@@ -1,0 +1,55 @@
+# Narrow excuses
+
+## The problem
+
+Of the last twelve alarms about text before 0.5.0, eight ended in a change to [the judge](judging-text-from-outside.md). An excuse that is wider than its case makes a clean sweep worthless.
+
+## The rule
+
+An excuse must explain the very harm that was seen. Each has a planted fault just outside it, in `tests/sim/test_excuses.py` or `tests/checker/test_allowances.py`.
+
+| Used to pass | Passes now |
+| --- | --- |
+| Any loss of a session that an erasure could ever have taken | Only until a primary that has all of the rider's erasures shows it. Never at the primary that acknowledged it, while that has none of them. |
+| Erased text, once its rider had asked again | Only text that lacks the random tokens of the erased one |
+| The loss of a prefix whose tail was destroyed | The loss of the tail. The last acknowledgement that a disk saw is owed, at its own age. |
+| A waiting rider's expiry, once any folder was spoiled | Only when fewer than two disks that saved her wait are sound |
+| Any loss of a reply that had moved, if engines waver | Only tokens that its phone never got, replaced by another cell's text that has all that it did get |
+| Any loss after a restored store, if any date was wrong | Only to a text with other tokens, and only if dates disagree |
+| Expiry 3 s early | 0.5 s, which is two of the judge's slots |
+| Text kept for 1.15 retentions and 3 s after its seat could have gone | One retention, one span and one second, on the slowest clock. A finished reply's seat goes when the next begins. |
+| Any number of excuses | The usual share of seeds, and four deviations and two seeds more |
+| Every cell's waits, while one cell might be in doubt | That cell's, and those of riders who came from it |
+| All last checks of text, once a fleet was late | Reading back a cell that is not served, and expiry from the files unless every cell is whole |
+| Any lending, once there were two models | Lending for a model that the primary lacks |
+| Any number of gaps of 0.25 s in a share | A reply's first, one that it ends in, and 0.25 s in all between |
+
+Computing took no time during faults. The fleet `busy` now pays for it, in a tenth of the seeds.
+
+The judge now reads whether a server has received an erasure. That can only make it stricter: what an erasure must take still follows from the true order of events.
+
+## Options that lost, and wrong guesses
+
+- **A limit on excused sessions.** One seed can excuse ten or more at once, so the limit counts seeds. In 169 seeds of the old judge, the first four excuses of `USUAL_SHARES` were needed by 142, 45, 10 and 9.
+- **I expected the narrow margins of expiry to need exceptions** for jumps of the clock and takeovers. No seed has needed one.
+- **No verifier but the primary's checks its model.** Seeds 88102173 and 88102222 failed that. I first blamed a drain. In fact a session keeps its verifier when the cell changes primaries, so only a new placement is judged.
+- **Six of the first `busy` fleets never became whole.** The simulator's own drain looked before a busy process had taken the signal, and never restarted it.
+
+## What still passes
+
+- An erasure may take a later reply of a primary that had not heard of it, even where the server could have shown the order. Only the count limits that.
+- With sound engines, erased text that is asked for again cannot be told from text that was made again.
+- An unfinished reply may keep its seat, and so its text, for 11 s more although its phone has left.
+- A share is not judged in any cell until a storm's lasting fault has ended.
+
+## Sweeps
+
+| Product | Judge | Fleets | Seeds | Failures |
+| --- | --- | --- | --- | --- |
+| 3c234087 | The old one | All | 169 from 88000000 | None |
+| The same | Narrow excuses | `restores`; `wavering` | 185; 492 from 88100000 | None |
+| The same | And narrow margins | `restores`; `wavering`; `first` | 528; 418; 161 from 88101000 | None |
+| The same | And the new checks of time and lending | `first`; `models`; `busy` | 366; 313; 600 from 88102000 | Two unsafe and six late, which are the wrong guesses above |
+| df68ae08 | The same, with that drain mended | All | 124 from 88200000 | None |
+
+Every seed has `first` and `restores`, a quarter have `wavering`, and a fifth have `models`.
