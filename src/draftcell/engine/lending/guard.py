@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.lending.survey import Survey
-from draftcell.engine.limits import Limit, Thinning
+from draftcell.engine.limits import Limit
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import AT_ONCE
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
@@ -48,9 +48,8 @@ class Guard:
         self._reviewed_at = self._resuming_until = self._restarting_until = -inf
         self._held_at = -inf  # when the plan last kept a session waiting, or out
         self._open_at = inf  # when the forecast last had time for one more session
-        self._thinning = Thinning()
-        self._admitted_at, self._had = inf, 0  # the latest admission, and the most sessions that it has lately had
-        self._starved = False  # none has been admitted for long, so one may have the turn of one who has left
+        self._admitted_at = inf  # the latest admission
+        self._too_slow = False  # this verifier, for the failover of even one session that has a whole copy
 
     @property
     def recovery_s(self) -> float:
@@ -66,10 +65,8 @@ class Guard:
         return not moving or self._ready(now)
 
     def shut(self, now: float, more: int = 0) -> bool:
-        """New sessions wait for the forecast to fit for as long as a seat is kept. After that most are refused."""
-        if self._starved and len(self._placement.texts) + more <= self._admitted() + 1:
-            return False
-        return now > self._open_at + SEAT_KEPT_S and self._thinning.places(len(self._placement.texts)) < more
+        """New sessions wait for the forecast to fit for as long as a seat is kept. After that they are refused."""
+        return now > self._open_at + SEAT_KEPT_S and len(self._placement.texts) + more > self._too_slow
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
@@ -122,10 +119,11 @@ class Guard:
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
         cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
-        replaces, failover = self._replaces(cold, now), plan.failover.admitting(cold)
-        if not replaces and ((at_home and not (self._starved or self._has_turn(failover))) or cold >= self._refused):
+        # No refusal could make so slow a verifier's forecast fit, and only its batches show that it has become quicker.
+        alone, failover = self._too_slow and not self._admitted(), plan.failover.admitting(cold)
+        if not alone and ((at_home and not self._has_turn(failover)) or cold >= self._refused):
             return False
-        if failover.prefill_s + self._others_s > self.most_s and not replaces:
+        if failover.prefill_s + self._others_s > self.most_s and not alone:
             self._refused = cold
             return False
         host = [row for row, helper in enumerate(survey.helpers, start=1) if helper.number == placement.host[seat]]
@@ -141,18 +139,11 @@ class Guard:
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
         budget.started = self._started = budget.started + at_home
         plan.lost, self._held_at = plan.lost | lost, held_at
-        self._thinning.admitted()
-        self._admitted_at, self._had, self._starved = now, min(self._had, len(placement.texts)), False
+        self._admitted_at = now
         return True
 
     def _admitted(self) -> int:
         return len(self._placement.texts) - int(np.count_nonzero(self._placement.unadmitted))
-
-    def _replaces(self, cold: int, now: float) -> bool:
-        """There has been no room for a failover's time, and two have left for this one, whose text is no longer."""
-        if now <= self._open_at + PROMISED_RESUME_S or not self._latest or self._thinning.places(self._admitted()) < 1:
-            return False
-        return bool(cold * len(whole := self._latest[0].pool.whole) <= 2 * whole.sum())
 
     def _has_turn(self, failover: Risk) -> bool:
         """If the copies' lag alone were pressing, they would be hurried for ever, and an heir's riders kept out."""
@@ -245,14 +236,13 @@ class Guard:
         turns = min(budget.most_sessions(now), around.most_sessions) - pool.running[HOME]
         self._started = budget.started
         self._most_started = budget.started + (0 if pool.urgent[HOME] > MOVE_S * pool.rates[HOME] else turns)
-        one_more, admitted = plan.failover.admitting(0), self._admitted()
+        one_more = plan.failover.admitting(0)
         has_turn = self._has_turn(one_more) or any(map(placement.quicker, placement.invited))
-        fits = one_more.fits
-        if (has_turn and fits) or self._open_at == inf:
+        if (has_turn and one_more.fits) or self._open_at == inf:
             self._open_at = now
-        self._thinning.note(admitted, self._open_at < now)
-        self._admitted_at, self._had = min(self._admitted_at, now), max(self._had, admitted)
-        self._starved = fits and admitted < self._had and now > self._admitted_at + PROMISED_RESUME_S
+        idle = not pool.running[HOME] and now > self._open_at + PROMISED_RESUME_S
+        self._too_slow = idle and one_more.lag_s > MARGIN * self.most_s
+        self._admitted_at = min(self._admitted_at, now)
         text = int(pool.whole[pool.admitted].sum())
         if not text or (plan.failover.heirs.any() and text <= self._room) or self.inheritable_at == inf:
             self.inheritable_at = now

@@ -5,9 +5,9 @@ from collections.abc import Callable, Collection
 from math import ceil, inf
 
 from draftcell.control.estimates.cpu import ARRIVAL
-from draftcell.engine.limits import Limit, Thinning
+from draftcell.engine.limits import Limit
 from draftcell.engine.seating.capacity import Capacity
-from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS
+from draftcell.protocol.limits import MAX_SEATS
 from draftcell.replication.timing import HEARTBEAT_S
 
 RETRY_S = 1.0
@@ -39,8 +39,8 @@ def _retry_s(phone: str, now: float, mean_s: float) -> float:
 class Admission:
     """Sessions that resume go first, and then staff. While a cell is full, its riders take turns at the seats.
 
-    A cell that has more seats than it would now give thins out. So does one whose pool has lost a server and spent its
-    reserve on the turns, until it has won that back.
+    A cell that is over any limit admits nobody. Nor does one whose pool has lost a server and spent its reserve on the
+    turns, until it has won that back.
     """
 
     def __init__(self, capacity: Capacity, seated: Collection[str], pool_full: Callable[[], bool] = bool) -> None:
@@ -51,10 +51,8 @@ class Admission:
         self._resuming: dict[str, float] = {}
         self._line_until = 0.0
         self._arrivals, self._reviewed_at = 0, inf
-        self._thinning = Thinning()
 
     def review(self, now: float) -> None:
-        self._seats()
         self._arrivals, self._reviewed_at = 0, now
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
         self._staff = {phone: until for phone, until in self._staff.items() if until > now}
@@ -73,11 +71,8 @@ class Admission:
     def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
         self._resuming.pop(phone, None)
         seats = self._seats()
-        if staff:  # the first to come find none kept, so they borrow from the sessions that might resume
-            seats = max(seats, min(seats + ceil(SPARE_STAFF_PART * seats), self._capacity.for_resumes(), MAX_ADMITTED))
         free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
         if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
-            self._thinning.admitted()
             return None
         if not had_turn:
             self._line_until = now + LINE_KEPT_S
@@ -89,18 +84,16 @@ class Admission:
         cpu.chores += ARRIVAL
         self._arrivals += 1
         rushed = self._arrivals > RUSH and now > self._reviewed_at + RUSHED_AFTER_S  # the measure of CPU is stale
-        if (seats < self._capacity.by_cpu() and not rushed) or self._thinning.places(seats) > 0 or phone in self._staff:
+        if (seats < self._capacity.by_cpu() and not rushed) or phone in self._staff:
             return None
         retry_s = RETRY_S / max(cpu.spare, RETRY_S / RETRY_BUSY_S)
         self._line_until = now + LINE_KEPT_S
         return full(Limit.CPU, phone, now, retry_s)
 
     def _seats(self) -> int:
-        """That may be filled now. Never more than the verifier could give their turns within the promise."""
-        capacity, seated = self._capacity, len(self._seated)
-        usual = min(capacity.for_new(), 1 if capacity.overfull(seated) and self._pool_full() else MAX_SEATS)
-        self._thinning.note(seated, seated > usual)
-        return usual if seated <= usual else max(usual, min(self._thinning.places(0), capacity.for_resumes()))
+        """That may be filled now."""
+        spent = self._capacity.overfull(len(self._seated)) and self._pool_full()
+        return min(self._capacity.for_new(), 1 if spent else MAX_SEATS)
 
     def _kept(self, seats: int, free: int) -> int:
         """For staff. A cell that none have used keeps nothing, and its first one gets the next seat to come free."""
