@@ -11,6 +11,7 @@ from draftcell.pool.copies import LEAVE_WITHIN_S, Copies
 from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, MOVE_S, failover_s, most_sessions
 from draftcell.pool.hosts import Move, level, rehost
 from draftcell.pool.risks import Risk
+from draftcell.pool.room import Room, room_of
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import STATUS_EVERY_S
@@ -34,6 +35,7 @@ class Plan:
     move: Risk  # with no heirs unless one is wanted
     lost: dict[int, Risk]  # of helpers, by row
     outrun: set[int]  # those whose loss would stop fitting before more copies were made, so they give only due turns
+    room: Room
     spare_tokens: float = 0.0  # of new text, that would fit in the margin of any loss. None do while text is moving.
 
     def holds(self, texts: int) -> bool:
@@ -78,7 +80,8 @@ def make_plan(before: Snapshot) -> Plan:
     fast = {row for row in fast if lost[row].pressing and pool.may_host[row] and not pool.leaving.any()}
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
     moves += [each for each in level(pool, free) if each.column not in placed]
-    plan = Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast)
+    losses = failover, move, lost, fast, room_of(pool, heirs)
+    plan = Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, *losses)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
         spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S

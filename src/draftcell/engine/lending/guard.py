@@ -8,16 +8,17 @@ from math import ceil, inf
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.engine.lending.helpers import Helpers
+from draftcell.engine.lending.helpers import QUICK_POLL_S, Helper, Helpers
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.lending.survey import Survey
 from draftcell.engine.limits import Limit
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
-from draftcell.engine.prefill.text import AT_ONCE
+from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
 from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHUT_HOSTING_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
 from draftcell.pool.risks import Risk
+from draftcell.pool.room import Room
 from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
@@ -49,6 +50,9 @@ class Guard:
         self._held_at = -inf  # when the plan last kept a session waiting, or out
         self._open_at = inf  # when the forecast last had time for one more session
         self._admitted_at = inf  # the latest admission
+        self._unsure: dict[bytes, float] = {}  # by newcomer: since when its heirs must have been asked for room
+        self._unasked = 0  # the room of the newcomers since the last review
+        self._crowded_out: list[bytes] = []
         self._too_slow = False  # this verifier, for the failover of even one session that has a whole copy
 
     @property
@@ -67,6 +71,12 @@ class Guard:
     def shut(self, now: float, more: int = 0) -> bool:
         """New sessions wait for the forecast to fit for as long as a seat is kept. After that they are refused."""
         return now > self._open_at + SEAT_KEPT_S and len(self._placement.texts) + more > self._too_slow
+
+    def crowded_out(self) -> list[int]:
+        """The seats of newcomers whose heirs turned out to have no room for them. They must be refused."""
+        placement, sessions, self._crowded_out = self._placement, self._crowded_out, []
+        seats = (placement.seats[each] for each in sessions if each in placement.seats and each in self._unsure)
+        return [seat for seat in seats if placement.unadmitted[seat]]
 
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
@@ -88,22 +98,58 @@ class Guard:
         if self._latest is not None:
             survey, plan = self._latest
             staying = list(compress(survey.helpers, survey.pool.staying[1:]))
-            # A verifier that checks nothing takes any one text that fits, or the longest would be refused for ever.
-            if prefill.budget.peak and now > self._restarting_until:
+            if now > self._restarting_until:
                 most = min(most, plan.most_peak - sum(self._sent))
         needed, limit = text.entry.tokens + text.longest, Limit.CACHE
-        if new and placement.destination(text) is not None and prefill.budget.peak + needed <= most:
+        helper = placement.destination(text) if new else None
+        room = self._room_with(text, helper) if new else None
+        if room is not None and not room.fits:
+            most = 0
+        if helper is not None and prefill.budget.peak + needed <= most:
             fits = True
             self._sent[-1] += needed
         elif new and placement.own.leaving and not staying and self.move_s > MOVE_S:
             fits, limit = False, Limit.MOVE  # a drain waits for the text that there is, and nobody else may check it
         else:
             fits = prefill.budget.admits(text, new, most, now) or (not new and placement.find_refuge(text, staying))
+        if fits and new:
+            self._spend(session, text, room, now)
         prefill.close(text, now)
         self._held_at = self._held_at if fits else now
         if not (fits or new):
             self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
         return None if fits else limit
+
+    def _room_with(self, text: CachedText, helper: Helper | None) -> Room | None:
+        if self._latest is None:
+            return None
+        (survey, plan), tokens = self._latest, self._size(text)
+        host = survey.helpers.index(helper) + 1 if helper in survey.helpers else HOME
+        return plan.room.adding(tokens, host, long=tokens > survey.pool.kept)
+
+    def _size(self, text: CachedText) -> int:
+        return (self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens) + text.longest
+
+    def _spend(self, session: bytes, text: CachedText, room: Room | None, now: float) -> None:
+        """Two cells may each count on the other's room at once. So one that spends more than a cache keeps back takes
+        its own room first, and then asks again. At least one of the two then sees what the other has taken."""
+        if self._latest is not None and room is not None:
+            self._latest[1].room = room
+        self._unasked += self._size(text)
+        if self._unasked > self._placement.prefill.budget.kept:
+            self._unsure[session] = self._held_at = now
+            for helper in self._helpers.up():
+                helper.poll_at = min(helper.poll_at, helper.polled_at + QUICK_POLL_S)
+
+    def _confirm(self, survey: Survey, plan: Plan) -> None:
+        placement, heirs = self._placement, list(compress(survey.helpers, plan.failover.heirs[1:]))
+        asked_at = min((helper.stock_since for helper in heirs), default=inf)
+        fits = plan.room.fits and placement.prefill.budget.peak <= self._room
+        unsure = {session: since for session, since in self._unsure.items() if session in placement.seats}
+        self._unsure = {session: since for session, since in unsure.items() if since > asked_at or not fits}
+        self._unasked, self._crowded_out = 0, [] if fits else list(unsure)
+        for helper in heirs if self._unsure else ():
+            helper.poll_at = -inf
 
     def admit(self, seat: int, now: float) -> bool:
         """A session starts once it can have a turn, since it is owed one soon after its first ack.
@@ -116,6 +162,10 @@ class Guard:
         if self._helpers.hurried or placement.homeless or not placement.cached(seat) or self._latest is None:
             return False
         (survey, plan), text, at_home = self._latest, placement.texts[seat], bool(placement.ready[seat])
+        if (since := self._unsure.get(text.entry.key)) is not None:
+            answered = all(helper.stock_since >= since for helper in survey.helpers)
+            self._helpers.changed |= answered and now > self._reviewed_at + QUICK_POLL_S
+            return False
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s, self._started = sum(self._surroundings().others_s), budget.started
         cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
@@ -187,6 +237,7 @@ class Guard:
         if homeless:
             budget.refresh(now)
         self._tell_helpers(survey, plan, now)
+        self._confirm(survey, plan)
         self._limit_admission(around, plan, now)
 
     def _move_text(self, survey: Survey, plan: Plan, now: float) -> None:
@@ -205,10 +256,13 @@ class Guard:
         self._room = float(pool.room[heirs].sum()) if heirs.any() else inf
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
+        budget = placement.prefill.budget
+        tokens = budget.to_claim(now)
+        room = plan.room if budget.peak else plan.room.adding(tokens, HOME, long=tokens > pool.kept)  # one it refused
+        claims = room.claims(tokens, np.array([0.0, *(helper.claim for helper in survey.helpers)]))
         for row, helper in enumerate(survey.helpers, start=1):
             alone = plan.move.heirs[row] and not pool.lenders.any()  # it must come to have every text
-            part = 1.0 if alone else heirs[row] * pool.room[row] / max(self._room, 1)
-            helper.claim = ceil(part * placement.prefill.budget.to_claim(now))
+            helper.claim = tokens if alone else ceil(claims[row])
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats], helper.outrun = lendable[row], row in plan.outrun

@@ -58,6 +58,7 @@ class Helper:
         self.sessions = 0  # of the cell, that it checks
         self.most_sessions: int | None = None  # of all cells, with which it would still prefill this one in time
         self.offered_at = self.polled_at = self.poll_at = -inf
+        self.stock_since = -inf  # when the poll that it last answered was sent
         self.awaited_until = -inf  # for its first answer
         self.round_trip_s = 0.0
         self.poll = 0  # the one that awaits an answer
@@ -191,6 +192,7 @@ class Helpers:
             return None
         self.changed |= helper.up != stock.working
         helper.take_stock(stock, seats)
+        helper.stock_since = helper.polled_at
         helper.round_trip_s = self._context.round_trip_s(name)
         rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
         if rank < Rank.NONE or not helper.up:

@@ -84,6 +84,10 @@ class Survey:
             caches=placement.prefill.needed,
         )
 
+    def own_tokens(self, text: CachedText) -> int:
+        """Of its prompt, less the parts that several texts share."""
+        return text.entry.tokens + sum(part.tokens for part in text.shared if part not in self._common)
+
     def cold(self, seat: int, text: CachedText, heirs: Flags) -> int:
         """What the best of them lacks of a text, which may have come since the snapshot."""
         rows, cold = heirs.nonzero()[0].tolist(), self.pool.cold

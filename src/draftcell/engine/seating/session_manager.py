@@ -174,6 +174,8 @@ class SessionManager:
         deferred, self._deferred = self._deferred, {}
         for connection, message in (deferred | self._holds.due(now)).items():
             self._request(connection, message, now)
+        for number in self._guard.crowded_out():
+            self._turn_away(seats.by_number[number], Limit.CACHE, now)
         self.starts.advance(now)
         for migration in self.migrations.overdue(now):
             connection, resume = migration.connection, migration.resume
