@@ -48,7 +48,6 @@ def test_a_crowd_that_waits_in_a_cell_of_a_thousand_lines_saves_their_marks_once
     assert all(waits.gone_before(saved, wait) == marks for wait in saved)
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
 def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_have_filled_the_cache():
     old = {"count": 1, "prompt_bytes": 4000, "reply_tokens": 1000, "vouches": False}
     new = {"cell": 0, "count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}

@@ -55,6 +55,7 @@ class Seat:
     retaken_at: float = -inf  # when a link last took it over, with a reply unfinished
     inherited_reply: bool = False  # the last primary had begun a reply to its phone, and not ended it
     inherited_end: bool = False  # or had ended it, so that it is owed its last ack at most
+    guessed: bool = False  # it was inherited, and its phone has given no sign since
     staff: bool = False
     cached: int = 0  # tokens of its prompt that were not prefilled for it
     ticket: int = 0

@@ -599,10 +599,27 @@ class SessionManager:
     def _hold(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
         """The phone is told of a doubt only once its request is saved."""
         self._doubt.hold(connection.phone, resume, now)
+        self._keep_room(connection.phone, resume.session, now)
         retry_s, reason = doubted(connection.phone, now)
         connection.account.refused(retry_s, now)
         self._scheduler.meter.asks.queued(connection.phone, now + retry_s)
         self._scheduler.outbox.post(connection, self._put_off(connection, resume.ticket, (retry_s, reason), now))
+
+    def _keep_room(self, phone: str, name: bytes, now: float) -> None:
+        """A reply that waits in doubt keeps its seat and its cache while its phone asks, or newcomers would take them."""
+        seats, placement, session = self._seats, self._scheduler.placement, self._table.owned(phone, name)
+        if session is None or session.finish or session.left or not session.tokens:
+            return
+        if phone not in seats.by_phone:
+            if session.engine == NOBODY or self._engines.lost(session.engine, now) or not self._at_hand(session):
+                return
+            if self._admission.resume(phone, len(seats), now) or self._make_room(session, now, new=False):
+                return
+            self._keep_seat(session, now)
+        seat = seats.by_phone[phone]
+        if seat.session is None and placement.holds(seat.number, session):
+            seat.until, seat.guessed = seats.served_s + SEAT_KEPT_S, False
+            placement.claim(seat.number)
 
     def _at_hand(self, session: Session) -> bool:
         """Whether the session's size is known. If not, it is counted off the loop, and only its own phone waits."""
