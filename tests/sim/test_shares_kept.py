@@ -64,7 +64,6 @@ def test_if_the_shaper_has_restarted_too_a_phone_has_its_share_once_it_resumes()
     assert set(sim.stations[0].table.shares) >= {"ended", *map(str, sim.riders)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
 @pytest.mark.usefixtures("few_seats")
 def test_it_gets_its_last_ack_in_time_although_phones_that_left_could_fill_every_seat():
     sim, _ = full_cell(left=8)

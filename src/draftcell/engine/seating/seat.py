@@ -83,7 +83,7 @@ class Seat:
 
     def attach(self, connection: PhoneConnection, session: Session, resume: Resume, until: float) -> None:
         self._move(STARTING)
-        self.session, self.lost_at = session, None
+        self.session, self.lost_at, self.guessed = session, None, False
         self.follow(connection, resume, until)
 
     def follow(self, connection: PhoneConnection, resume: Resume, until: float) -> None:

@@ -77,6 +77,11 @@ class Seats:
                 return seat
         return None
 
+    def unclaimed(self) -> Seat | None:
+        """The inherited seat whose phone is likeliest to have left."""
+        seats = [seat for seat in reversed(self.by_phone.values()) if seat.guessed]
+        return min(seats, key=lambda seat: (seat.phone in self.table.inherited, seat.inherited_reply), default=None)
+
     def _unrenewed(self, seat: Seat, until: float) -> bool:
         return seat.until == until and self.by_number.get(seat.number) is seat
 
@@ -98,7 +103,7 @@ class Seats:
         return seat
 
     def await_request(self, seat: Seat) -> None:
-        seat.until = self.served_s + UPLOAD_WITHIN_S
+        seat.until, seat.guessed = self.served_s + UPLOAD_WITHIN_S, False
         self._uploading.add(seat)
         self.controller.asking(seat.number, True)
 

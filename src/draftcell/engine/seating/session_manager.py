@@ -96,6 +96,7 @@ class SessionManager:
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
         self._unread: dict[PhoneConnection, Callable[[float], None]] = {}  # tried again at the next tick
+        self._left_out: dict[str, bytes] = {}  # the recent sessions that it could inherit no seat for, by phone
         self._vetting = Vetting(scheduler.verifier)
         self._closing = False
         self._review_at = 0.0
@@ -217,6 +218,15 @@ class SessionManager:
         if (seat := self._seats.overstayed(other_than=phone)) is not None:
             self._free_silent(seat, now)
         return seat is not None
+
+    def _free_unclaimed(self, phone: str, now: float) -> None:
+        """For a phone that resumes, if it would get no seat. Those who were coming back have had their 5 s, or else
+        it was here before too, and has as good a claim as any. One whose seat goes early may do the same."""
+        seats = self._seats
+        if self._left_out.pop(phone, None) is not None or seats.served_s > PROMISED_RESUME_S:
+            while len(seats) >= self._room.for_resumes() and (seat := seats.unclaimed()):
+                self._left_out[seat.phone] = b""
+                self._free_silent(seat, now)
 
     def adopted(self, adopted: Adopted, now: float) -> None:
         self.board.adopted(adopted.pieces)
@@ -354,7 +364,6 @@ class SessionManager:
         age_s, seats = self._table.age_s, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
         recent = [session for session in self._table.recent(int(SEAT_KEPT_S)) if not session.left]
-        left_out: dict[str, bytes] = {}
         for session in sorted(recent, key=lambda session: (bool(session.finish), age_s(session.touched))):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
             long_over = session.finish and age_s(session.touched) > LIVE_S
@@ -363,20 +372,20 @@ class SessionManager:
                 if len(seats) < most_seats:
                     self._keep_seat(session, now)
                 else:
-                    left_out.setdefault(session.head.phone, session.id)
-        if left_out or len(seats) > MAX_ADMITTED or self._doubt.missing:
-            seats.table.ask_first(partial(self._seat_holders, left_out))
+                    self._left_out.setdefault(session.head.phone, session.id)
+        if self._left_out or len(seats) > MAX_ADMITTED or self._doubt.missing:
+            seats.table.ask_first(self._seat_holders)
         self._scheduler.placement.prefill.budget.refresh(now)  # before any new session is measured against it
         seats.review(now)
 
-    def _seat_holders(self, left_out: dict[str, bytes], now: float) -> None:
+    def _seat_holders(self, now: float) -> None:
         """Sessions do not show which phones had left. So where not all fit, those that held shares come first.
 
         In doubt, a phone's session may be only on a missing server. It is admitted until it has been told to wait.
         """
         seats, held = self._seats, self._seats.table.inherited
         gone = [seat for seat in seats.by_phone.values() if seat.phone not in held and seat.session is None]
-        for phone, name in left_out.items():
+        for phone, name in self._left_out.items():
             if phone in held and phone not in seats.by_phone and (session := self._table.get(name)) is not None:
                 if len(seats) == MAX_SEATS and gone:
                     self._free(gone.pop(), now)
@@ -391,7 +400,7 @@ class SessionManager:
         seat = self._seats.reserve(session.head.phone, now)
         seat.lost_at, seat.share_serial = now, self._seats.table.serial + 1
         seat.inherited_reply = bool(session.tokens) and not session.finish
-        seat.inherited_end = bool(session.finish)
+        seat.inherited_end, seat.guessed = bool(session.finish), True
         # One with no tokens may never have been admitted.
         if not session.finish and session.engine != NOBODY and self._at_hand(session):
             self._scheduler.expect(seat, session, now, new=not session.tokens)
@@ -575,6 +584,8 @@ class SessionManager:
         while seat is None and not new and self._seats.crowded(self._room.for_resumes()):
             if not self._free_overstayed(connection.phone, now):
                 break
+        if seat is None and not new:
+            self._free_unclaimed(connection.phone, now)
         # A seat that has had no session here was inherited, and the last primary had found room for its reply.
         has_room = session.finish or (seat is not None and seat.session is None and not new)
         if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
