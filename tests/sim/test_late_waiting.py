@@ -3,9 +3,8 @@
 import pytest
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
-from simulated import fleet, flowing
+from simulated import events, fleet, flowing
 
-from draftcell.lab.sim.world import LateError
 from draftcell.protocol.peer import Wait, encode
 from draftcell.sessions import waits
 from draftcell.sessions.lines import CLOSED
@@ -48,15 +47,18 @@ def test_a_crowd_that_waits_in_a_cell_of_a_thousand_lines_saves_their_marks_once
     assert all(waits.gone_before(saved, wait) == marks for wait in saved)
 
 
-def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_have_filled_the_cache():
+@pytest.mark.parametrize("restarts", [[3], [3, 15]])
+def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_would_fill_the_cache(restarts):
     old = {"count": 1, "prompt_bytes": 4000, "reply_tokens": 1000, "vouches": False}
     new = {"cell": 0, "count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}
     sim = fleet({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 0.1, "cache_tokens": 4000}, old, new)
     sim.run_for(3)
     start = sim.faults.inject("kill", sim.machines["s2"])
-    for name in "s0", "s1":
-        sim.faults.inject("kill", sim.machines[name])()
+    for at_s in restarts:  # by the second, the reply is too old for its seat to be inherited
+        sim.run_to(at_s)
+        for name in "s0", "s1":
+            sim.faults.inject("kill", sim.machines[name])()
     sim.run_to(20)
-    assert sim.record(0).unmerged and len(flowing(sim) - {0}) > 2
+    assert sim.record(0).unmerged and flowing(sim) - {0} and events(sim, "refuse", 18)
     start()
-    sim.run_until(lambda: 0 in flowing(sim, 0.5), 8, "the reply to go on")
+    sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
