@@ -5,7 +5,6 @@ from sim.test_spare_links import LONG
 from simulated import fleet, flowing, running
 
 from draftcell.client.links import Links
-from draftcell.lab.sim.world import LateError
 
 
 def test_replies_resume_when_a_verifier_with_much_cold_text_becomes_slow():
@@ -44,10 +43,7 @@ def test_newcomers_that_wait_for_prefill_do_not_hold_up_a_drain():
     sim.run_for(3)
 
 
-STAYS = pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
-
-
-@pytest.mark.parametrize("fixed_ms", [20, pytest.param(600, marks=STAYS)])
+@pytest.mark.parametrize("fixed_ms", [20, 600])
 def test_replies_resume_after_a_power_cut_however_slow_the_homes_verifier_comes_back(fixed_ms):
     verifier = {"max_batch": 8, "fixed_ms": 20, "prefill_token_ms": 0.1, "max_batch_tokens": 64}
     sim = fleet(verifier, {"count": 3, "prompt_bytes": 2000, "reply_tokens": 1000}, lend=False)

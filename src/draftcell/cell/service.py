@@ -7,10 +7,10 @@ from math import inf
 from statistics import median
 from typing import TYPE_CHECKING
 
-from draftcell.cell.handover.handover import SWAMPED, Handover
+from draftcell.cell.handover.handover import OUTPACED, SWAMPED, Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import Load, Plight
+from draftcell.cell.handover.rule import QUICKER, TOO_LONG_S, Load, Plight
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.cpu import TICK
@@ -35,7 +35,7 @@ from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
-from draftcell.pool.forecast import STEPS, slots
+from draftcell.pool.forecast import STEPS, prefill_rate, slots
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
 from draftcell.protocol.lending import Foresee, Rank
@@ -261,6 +261,7 @@ class Service:
             "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             "its verifier has become slow": max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
+            OUTPACED: TOO_LONG_S * bool(least_room := self._outpaced(now)),
             "its disk has stalled": min(disk_s, awake_s),
             "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
         }
@@ -274,8 +275,20 @@ class Service:
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
-        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * (reason == SWAMPED)
+        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * (reason == SWAMPED), least_room * (reason == OUTPACED)
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, *cpu)
+
+    def _outpaced(self, now: float) -> int:
+        """If replies wait too long for this verifier's trial batches or prefill, and a standby's is much quicker: the
+        room that shows one to be so. A verifier that was slow from its start has nothing else to tell that by."""
+        prefill, cost = self._resources.prefill, self._resources.cost
+        probing = not self._resources.loop.runner.measured and now > self._began_at + TOO_LONG_S
+        if not (prefill.queue.waiting[Rank.URGENT] or (probing and self.scheduler.placement.texts)):
+            return 0
+        in_time = int(PROMISED_RESUME_S * prefill_rate(prefill.pace.speed, 0))
+        room = QUICKER * capacity.sessions(cost, after_loss=True, resuming=True)
+        late = probing or prefill.queue.tokens(Rank.URGENT, in_time) > in_time
+        return room * (late and any(each.condition.room >= room for each in self.handover.successors.listed))
 
     def _swamped(self, now: float) -> bool:
         """Any heir is at first, and a hub's heirs would be more so. Of several cells, the last to come goes first."""

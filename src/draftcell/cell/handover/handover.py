@@ -29,6 +29,7 @@ DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
 SWAMPED = "its process is short of CPU"
+OUTPACED = "its verifier would resume the replies too late"
 UNREACHED = "phones do not reach it"
 
 

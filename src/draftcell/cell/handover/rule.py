@@ -59,6 +59,7 @@ class Plight(NamedTuple):
     hosts: Sequence[Load] = ()  # the helpers that do
     swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
     turns_s: float = 0.0  # that its process gives, plus what punctual ticks would cost, if its own work holds it up
+    least_room: int = 0  # that shows a successor's verifier to be much quicker, if this one holds the cell up
     second: bool = False  # another of its cells is leaving, which may be enough
 
 
@@ -84,7 +85,8 @@ def better(own_lag_s: float, their_lag_s: float) -> bool:
 
 def quicker(own: Plight, successor: Condition) -> bool:
     """The primary's own work would go with the cell, so if that holds it up, the successor must do it much faster."""
-    return not own.turns_s or (successor.turns_s >= QUICKER * own.turns_s and not successor.starved)
+    process = not own.turns_s or (successor.turns_s >= QUICKER * own.turns_s and not successor.starved)
+    return process and successor.room >= own.least_room
 
 
 def lagging(own: Plight, successor: Condition) -> bool:
