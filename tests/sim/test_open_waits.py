@@ -91,7 +91,6 @@ def test_a_drain_draws_no_session_whose_prefill_would_cost_it_a_long_batch():
     assert simulate(late_fleet("drawn-cold"), ControlSettings()).held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="planned-moves-over-budget.md")
 def test_a_moves_budget_counts_the_jitter_between_servers():
     sim = running(station_round_trip_ms=60, hardware=Hardware(jitter_s=0.08))  # 140 ms on average
     successors = sim.primary().node.cells[0].service.handover.successors.listed

@@ -297,6 +297,7 @@ class Node:
             records=self.records,
             send=self._send,
             round_trip_s=self._peers.round_trip_s,
+            recent_trips_s=self._peers.recent_trips_s,
             condition=lambda: cell.condition(),
             former=partial(self._former.of, settings.id),
             added_with=partial(self._former.added_with, settings.id),

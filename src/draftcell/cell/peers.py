@@ -107,6 +107,9 @@ class Peers:
         """The least of late, so a pause, a handshake or a large message stretches no timer. 0 until it has answered."""
         return min(self.trips_s.get(name, (0.0,)))
 
+    def recent_trips_s(self, name: str) -> list[float]:
+        return list(self.trips_s.get(name, (0.0,)))
+
     def steady_trips_s(self) -> dict[str, float]:
         """Those measured often enough to tell an operator."""
         return {name: min(trips_s) for name, trips_s in self.trips_s.items() if len(trips_s) >= STEADY_TRIPS}

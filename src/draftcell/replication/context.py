@@ -29,6 +29,7 @@ class Context:
     send: Callable[[str, PeerMessage], object]
     condition: Callable[[], Condition]
     round_trip_s: Callable[[str], float]  # to another server, as measured; 0 until it has answered
+    recent_trips_s: Callable[[str], list[float]]  # of which that is the least
     former: Callable[[], tuple[str, ...]] = tuple  # candidates under earlier fleet files, which may still have copies
     added_with: Callable[[], tuple[str, ...]] = tuple  # see `Witness`
     servers: Callable[[], list[str]] = list  # of the whole fleet

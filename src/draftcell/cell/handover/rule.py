@@ -119,6 +119,11 @@ def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
     return min(max(2 * carried_s, PROMISED_RESUME_S), LONGEST_COOLDOWN_S) if doubling else carried_s
 
 
+def round_trip_s(recent_s: Sequence[float], swamped: bool) -> float:
+    """For each of a planned move's. A swamped process measures its own delays too, and staying would cost as much."""
+    return min(recent_s) if swamped else max(recent_s)
+
+
 def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float) -> float:
     """What a planned move adds to each wait. It earns no extra time, so this and a round must fit in the promise.
 

@@ -92,7 +92,8 @@ class Successors:
             if follower is None or (said := follower.condition) is None:
                 continue
             self.listed.append(each := before.get(member.name) or Successor(follower, said, now, (0, now)))
-            each.follower, each.condition, each.round_trip_s = follower, said, self._context.round_trip_s(member.name)
+            each.follower, each.condition = follower, said
+            each.round_trip_s = rule.round_trip_s(self._context.recent_trips_s(member.name), plight.swamped)
             each.missed_from = min(each.missed_from, now) if plight.unreached else inf
             if said.phones + phones > each.most_links[0]:
                 each.most_links = said.phones + phones, now
