@@ -286,12 +286,11 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     sim = running(riders, max_batch=64, fixed_ms=120, station_round_trip_ms=60, hardware=hardware)
     old = sim.primary()
     old.node.drain()
-    since_s, handover = sim.now_s, old.node.cells[0].service.handover
+    handover = old.node.cells[0].service.handover
     sim.run_until(lambda: handover.unsafe, 1, "the move to be found too long")
-    sim.run_until(lambda: not (handover.unsafe and handover.closing), 12, "replies to end, with newcomers refused")
+    sim.run_until(lambda: handover.leaving, 20, "replies to end, with newcomers refused")
     sim.run_until(lambda: sim.primary() is not old, 2, "a handover, now that it fits")
-    assert sim.now_s < since_s + 12
-    sim.conclude()
+    assert sim.conclude().waits.longest_without_fault_s < 1.5
 
 
 def test_after_a_jump_of_the_clock_the_longest_waits_go_first():

@@ -8,6 +8,7 @@ The one crowd that would not go with the cell is more than this verifier has tur
 
 from collections.abc import Sequence
 from math import ceil
+from statistics import fmean
 from typing import NamedTuple
 
 from draftcell.pool.forecast import Loss, wait_s
@@ -19,6 +20,7 @@ from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
+MOVE_TRIPS = 5
 QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
 
 
@@ -120,8 +122,9 @@ def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
 
 
 def round_trip_s(recent_s: Sequence[float], swamped: bool) -> float:
-    """For each of a planned move's. A swamped process measures its own delays too, and staying would cost as much."""
-    return min(recent_s) if swamped else max(recent_s)
+    """A planned move's are taken to be the longest of late. A swamped process measures its own delays too, and staying
+    would cost as much."""
+    return min(recent_s) if swamped else fmean(sorted(recent_s)[-MOVE_TRIPS:])
 
 
 def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float) -> float:
@@ -130,7 +133,7 @@ def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float) -
     The successor has the turns after five round trips between servers, three saves that may lag, and the swap.
     The rest is the budget of any wait, with the successor's batches and no prefill.
     """
-    noticing_s = 5 * round_trip_s + 3 * lag_s + HEARTBEAT_S
+    noticing_s = MOVE_TRIPS * round_trip_s + 3 * lag_s + HEARTBEAT_S
     return wait_s(Speed(batch_s, running_s - batch_s), Loss(noticing_s))
 
 
