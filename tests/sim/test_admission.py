@@ -1,4 +1,4 @@
-"""A cell that is far over a limit of admission sheds load, but goes on admitting some, and says which limit it is."""
+"""A cell that is over a limit admits nobody, says which limit it is, and opens again by itself."""
 
 import logging
 
@@ -18,7 +18,12 @@ def admitted(sim, since_s):
     return len({row["session"] for row in events(sim, "ack", since_s) if row["tokens"] and not row["position"]})
 
 
-def test_an_heir_with_far_too_little_cpu_admits_fewer_than_leave():
+def reopens(sim):
+    since_s = sim.now_s
+    sim.run_until(lambda: admitted(sim, since_s), 5, "a newcomer's first token")
+
+
+def test_an_heir_with_far_too_little_cpu_admits_nobody_until_it_has_more():
     riders = {"count": 90, "reply_tokens": [20, 120]}
     sim = running(riders, max_batch=32, fixed_ms=100, hardware=Hardware(call_s=1e-6), for_s=4)
     sim.faults.inject("kill")
@@ -28,20 +33,21 @@ def test_an_heir_with_far_too_little_cpu_admits_fewer_than_leave():
     sim.run_for(3)
     since_s = sim.now_s
     sim.run_for(10)
-    left = len(events(sim, "ask", since_s))
-    assert left / 4 < admitted(sim, since_s) < 0.6 * left
+    assert events(sim, "ask", since_s) and not admitted(sim, since_s)
     assert sim.primary().node.cells[0].meter.limits.most_common()[0][0] is Limit.CPU
+    for machine in sim.machines.values():
+        machine.process._call_s = 1e-6
+    reopens(sim)
     sim.conclude()
 
 
-def test_a_cell_that_its_neighbours_failover_has_no_time_for_admits_fewer_than_leave(monkeypatch, caplog):
+def test_a_cell_that_its_neighbours_failover_has_no_time_for_replaces_no_leaver(monkeypatch, caplog):
     caplog.set_level(logging.INFO, "draftcell")
     sim = fleet(CACHED, {"count": 60, "reply_tokens": [20, 600]})
     sim.run_for(3)
     monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
     sim.run_for(18)
-    left = len(events(sim, "ask", 3.5))
-    assert left / 4 < admitted(sim, 4) < 0.6 * left
+    assert events(sim, "ask", 4) and not admitted(sim, 4)
     assert sim.primary().node.cells[0].meter.limits[Limit.FAILOVER] == len(events(sim, "refuse")) > 0
     assert any("resume late" in each.text for each in sim.primary().node.concerns())
     assert set(sim.conclude().tally.reasons) == {Limit.FAILOVER}
@@ -63,15 +69,16 @@ def test_a_verifier_that_is_too_slow_for_any_failover_serves_one_rider_at_a_time
     assert len(set(turns)) == 3 and turns == sorted(turns, key=turns.index)
 
 
-def test_a_small_cell_that_its_neighbours_failover_has_no_time_for_replaces_a_lone_leaver(monkeypatch):
+def test_a_small_cell_that_its_neighbours_failover_has_no_time_for_opens_once_it_has(monkeypatch):
     staying, brief = {"count": 5, "reply_tokens": 3000}, {"count": 1, "reply_tokens": 10}
     sim = fleet(CACHED, staying, brief)
     sim.run_for(3)
     monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
     sim.run_for(1)
-    for _ in range(3):
-        sim.run_for(7)
-        assert 1 <= admitted(sim, sim.now_s - 7) <= 2
+    sim.run_for(14)
+    assert not admitted(sim, 4)
+    monkeypatch.undo()
+    reopens(sim)
     sim.conclude()
 
 
@@ -84,14 +91,14 @@ def test_a_cell_that_its_neighbours_failover_has_no_time_for_admits_nobody_while
     assert events(sim, "refuse") and not admitted(sim, 4)
 
 
-def test_a_cell_whose_own_failover_does_not_fit_is_shut_only_for_as_long_as_a_failover_takes(monkeypatch):
+def test_a_cell_whose_own_failover_does_not_fit_is_shut_until_it_does(monkeypatch):
     sim = fleet(CACHED, {"count": 40, "reply_tokens": [20, 200]})
     sim.run_for(3)
     monkeypatch.setattr(Risk, "prefill_s", 10.0)
     sim.run_for(1)
     since_s = sim.now_s
-    sim.run_for(3.5)
+    sim.run_for(12)
     assert not admitted(sim, since_s)
-    sim.run_for(2.5)
-    assert 0 < admitted(sim, since_s) <= len(events(sim, "ask", since_s - 1)) / 2
+    monkeypatch.undo()
+    reopens(sim)
     sim.conclude()

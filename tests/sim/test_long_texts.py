@@ -1,0 +1,48 @@
+"""A reply that fills over half of a cache is admitted only while one other verifier has room for all of it."""
+
+import pytest
+from simulated import events, fleet, flowing
+
+VERIFIER = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 0.2, "cache_tokens": 4000}
+LONG = {"count": 1, "prompt_bytes": 100, "reply_tokens": 2400}
+
+
+def rides_out_the_loss_of(sim, server):
+    sim.run_to(12)
+    assert 1 <= len(served := flowing(sim)) <= 2 and events(sim, "refuse")
+    sim.faults.inject("kill", sim.machines[server])
+    sim.run_for(5)
+    assert flowing(sim) >= served
+    sim.conclude()
+
+
+@pytest.mark.parametrize("server", ["s0", "s1", "s2"])
+@pytest.mark.parametrize("apart_s", [0, 2])
+@pytest.mark.parametrize("lend", [False, True])
+def test_three_stations_do_not_each_admit_one(lend, apart_s, server):
+    riders = [LONG | {"cell": cell, "join_s": 3 + cell * apart_s, "round_trip_ms": 10} for cell in range(3)]
+    rides_out_the_loss_of(fleet(VERIFIER, *riders, lend=lend), server)
+
+
+@pytest.mark.parametrize("server", ["s0", "s1"])
+def test_one_station_does_not_start_one_on_every_verifier(server):
+    riders = [LONG | {"cell": 0, "join_s": at_s} for at_s in (3, 5, 7)]
+    rides_out_the_loss_of(fleet(VERIFIER, *riders, lend=True), server)
+
+
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize(("theirs", "served"), [(2000, {1}), (4000, {0, 1})])
+def test_one_that_no_other_cache_could_hold_is_refused_and_keeps_nobody_out(lend, theirs, served):
+    stations = [{"server": server, "verifier": {"cache_tokens": theirs}} for server in (1, 2)]
+    short = {"cell": 0, "count": 1, "join_s": 5, "reply_tokens": 300}
+    sim = fleet(VERIFIER, LONG | {"join_s": 3}, short, lend=lend, stations=stations)
+    sim.run_to(8)
+    assert flowing(sim) == served
+
+
+def test_short_replies_at_its_heirs_leave_room_for_all_of_it_on_one():
+    short = [{"cell": cell, "count": 15, "join_s": [5, 8], "reply_tokens": 220} for cell in (1, 2)]
+    sim = fleet(VERIFIER, LONG | {"join_s": 3}, *short, lend=True)
+    for at_s in range(9, 20):
+        sim.run_to(at_s)
+        assert max(sim.machines[name].node.resources.prefill.budget.room for name in ("s1", "s2")) > 2400
