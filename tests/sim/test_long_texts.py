@@ -4,7 +4,7 @@ import pytest
 from simulated import events, fleet, flowing
 
 VERIFIER = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 0.2, "cache_tokens": 4000}
-LONG = {"count": 1, "prompt_bytes": 100, "reply_tokens": 2400}
+LONG = {"count": 1, "prompt_bytes": 100, "reply_tokens": 2400, "agreement": 0.4}
 
 
 def rides_out_the_loss_of(sim, server):
@@ -21,7 +21,7 @@ def rides_out_the_loss_of(sim, server):
 @pytest.mark.parametrize("lend", [False, True])
 def test_three_stations_do_not_each_admit_one(lend, apart_s, server):
     riders = [LONG | {"cell": cell, "join_s": 3 + cell * apart_s, "round_trip_ms": 10} for cell in range(3)]
-    rides_out_the_loss_of(fleet(VERIFIER, *riders, lend=lend), server)
+    rides_out_the_loss_of(fleet(VERIFIER, *riders, lend=lend, station_round_trip_ms=10), server)
 
 
 @pytest.mark.parametrize("server", ["s0", "s1"])
