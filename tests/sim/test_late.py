@@ -192,7 +192,8 @@ def test_phones_return_in_time_to_a_primary_whose_short_cut_has_healed(for_s):
 
 
 @pytest.mark.parametrize("finished", [False, True])
-def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_way_back(finished):
+@pytest.mark.parametrize("apart_s", [0, 1])
+def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_way_back(finished, apart_s):
     sim = shared(running, 1)
     old, live, short = Probe(sim), Probe(sim), replace(OLDER, max_tokens=2)
     live.ask(short)
@@ -202,6 +203,7 @@ def test_a_late_resume_and_leave_do_not_free_the_seat_of_a_phone_that_is_on_its_
     live.link.close()
     sim.run_for(0.1)
     old.resume(short if finished else LONG, 0)
+    sim.run_for(apart_s)
     old.send(wire.Leave())
     sim.run_for(3)
     assert sim.stations[0].table.shares.get("probe")

@@ -140,10 +140,13 @@ class SessionManager:
                 self._leave(seat, now)
 
     def _leave(self, seat: Seat, now: float) -> None:
-        """A link that takes a seat over and leaves at once may be an old one, which TCP has delivered late."""
+        """A link that takes a seat over and soon leaves may be an old one, which TCP has delivered late.
+
+        Its phone then has as long as any to come back.
+        """
         if now < seat.retaken_at + PHONE_TRIP_S:
             seat.lost_at = now
-        else:
+        elif now > seat.retaken_at + PROMISED_RESUME_S:
             seat.until = self._seats.served_s + PHONE_TRIP_S  # the next ask often follows
         self._vacate(seat, now)
 
