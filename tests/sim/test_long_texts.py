@@ -21,7 +21,7 @@ def rides_out_the_loss_of(sim, server):
 @pytest.mark.parametrize("lend", [False, True])
 def test_three_stations_do_not_each_admit_one(lend, apart_s, server):
     riders = [LONG | {"cell": cell, "join_s": 3 + cell * apart_s, "round_trip_ms": 10} for cell in range(3)]
-    rides_out_the_loss_of(fleet(VERIFIER, *riders, lend=lend, station_round_trip_ms=10), server)
+    rides_out_the_loss_of(fleet(VERIFIER, *riders, lend=lend, station_round_trip_ms=10, seed=2), server)
 
 
 @pytest.mark.parametrize("server", ["s0", "s1"])

@@ -93,7 +93,7 @@ def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:
     """
     round_s = ceil(sessions / max(slots(server) - 1, 1)) * server.batch_s if full else sessions / server.turns_s
     chunks, free = server.chunk_s / (server.chunk_s + server.batch_s), 1 - round_s / LONGEST_WAIT_S
-    return server.tokens_s * min(max(free if slots(server) > 1 else chunks * free, 1 - TURNS_PART), chunks)
+    return server.tokens_s * min(max(free if slots(server) > 1 else chunks * free, 1 - TURNS_PART), chunks or 1.0)
 
 
 def most_sessions(server: Speed, rate: float) -> float:

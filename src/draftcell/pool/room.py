@@ -4,11 +4,30 @@ A sum over the heirs will do for the short ones, since each cache keeps back mor
 """
 
 from dataclasses import dataclass, replace
+from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.pool.snapshot import HOME, Snapshot
+
+
+class Text(NamedTuple):
+    tokens: int
+    to_come: int  # at most
+    host: int = HOME
+
+    @property
+    def most(self) -> int:
+        return self.tokens + self.to_come
+
+
+def peak(texts: list[Text]) -> int:
+    """Replies that grow at one rate take the most room just before one of them ends."""
+    texts = sorted(texts, key=lambda text: -text.to_come)
+    held = zip(accumulate(text.tokens for text in texts), texts, strict=True)
+    return max(tokens + count * text.to_come for count, (tokens, text) in enumerate(held, start=1))
 
 
 @dataclass(frozen=True)
@@ -18,15 +37,16 @@ class Room:
     rooms: Floats
     heirs: Flags  # that would take the primary's texts
     checkers: Flags  # that would take a helper's
-    texts: tuple[tuple[int, int], ...] = ()  # the tokens that each may come to, and the row of its host
+    short: float  # the most that a text may come to, and not be among these
+    texts: tuple[Text, ...] = ()
 
     @property
     def fits(self) -> bool:
         return not any(self._lost(host)[1] for host in self._hosts())
 
-    def adding(self, tokens: int, host: int, long: bool) -> "Room":
-        rooms = self.rooms - tokens * (np.arange(len(self.rooms)) == host)
-        return replace(self, rooms=rooms, texts=self.texts + ((tokens, host),) * long)
+    def adding(self, text: Text) -> "Room":
+        rooms = self.rooms - text.most * (np.arange(len(self.rooms)) == text.host)
+        return replace(self, rooms=rooms, texts=self.texts + (text,) * (text.most > self.short))
 
     def claims(self, tokens: int, before: Floats) -> Floats:
         """What each must keep for the loss of a helper, or of the primary, whose texts come to so many `tokens`.
@@ -44,7 +64,7 @@ class Room:
         return claims
 
     def _hosts(self) -> set[int]:
-        return {host for _, host in self.texts}
+        return {text.host for text in self.texts}
 
     def _takers(self, host: int) -> Flags:
         return self.heirs if host == HOME else self.checkers & (np.arange(len(self.rooms)) != host)
@@ -52,17 +72,18 @@ class Room:
     def _lost(self, host: int) -> tuple[Floats, int]:
         """The tokens that each would take, longest text first, and those that none could."""
         takers, taken, stranded = self._takers(host), np.zeros(len(self.rooms)), 0
-        for tokens in sorted((tokens for tokens, row in self.texts if row == host and takers.any()), reverse=True):
-            left = np.where(takers, self.rooms - taken, 0)
-            if tokens <= left.max():
-                taken[left.argmax()] += tokens
+        given: dict[int, list[Text]] = {}
+        lost = (text for text in self.texts if text.host == host and takers.any())
+        for text in sorted(lost, key=lambda text: -text.most):
+            row = int(np.where(takers, self.rooms - taken, -np.inf).argmax())
+            if (tokens := peak(texts := [*given.get(row, ()), text])) <= self.rooms[row]:
+                given[row], taken[row] = texts, tokens
             else:
-                stranded += tokens
+                stranded += text.most
         return taken, stranded
 
 
 def room_of(pool: Snapshot, heirs: Flags) -> Room:
-    tokens = pool.whole + pool.to_come
-    long = (tokens > pool.kept) & (pool.host >= HOME) & pool.caches
-    texts = tuple(zip(tokens[long].tolist(), pool.host[long].tolist(), strict=True))
-    return Room(pool.room - pool.prefixes, heirs, pool.staying, texts)
+    long = (pool.whole + pool.to_come > pool.kept) & (pool.host >= HOME) & pool.caches
+    texts = tuple(map(Text, pool.whole[long].tolist(), pool.to_come[long].tolist(), pool.host[long].tolist()))
+    return Room(pool.room - pool.prefixes, heirs, pool.staying, pool.kept, texts)

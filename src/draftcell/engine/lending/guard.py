@@ -18,7 +18,7 @@ from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
 from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHUT_HOSTING_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
 from draftcell.pool.risks import Risk
-from draftcell.pool.room import Room
+from draftcell.pool.room import Room, Text
 from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
@@ -123,19 +123,16 @@ class Guard:
     def _room_with(self, text: CachedText, helper: Helper | None) -> Room | None:
         if self._latest is None:
             return None
-        (survey, plan), tokens = self._latest, self._size(text)
+        survey, plan = self._latest
         host = survey.helpers.index(helper) + 1 if helper in survey.helpers else HOME
-        return plan.room.adding(tokens, host, long=tokens > survey.pool.kept)
-
-    def _size(self, text: CachedText) -> int:
-        return (self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens) + text.longest
+        return plan.room.adding(Text(survey.own_tokens(text), text.longest, host))
 
     def _spend(self, session: bytes, text: CachedText, room: Room | None, now: float) -> None:
         """Two cells may each count on the other's room at once. So one that spends more than a cache keeps back takes
         its own room first, and then asks again. At least one of the two then sees what the other has taken."""
         if self._latest is not None and room is not None:
             self._latest[1].room = room
-        self._unasked += self._size(text)
+        self._unasked += (self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens) + text.longest
         if self._unasked > self._placement.prefill.budget.kept:
             self._unsure[session] = self._held_at = now
             for helper in self._helpers.up():
@@ -258,7 +255,7 @@ class Guard:
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
         budget = placement.prefill.budget
         tokens = budget.to_claim(now)
-        room = plan.room if budget.peak else plan.room.adding(tokens, HOME, long=tokens > pool.kept)  # one it refused
+        room = plan.room if budget.peak else plan.room.adding(Text(tokens, 0))  # one that it has refused
         claims = room.claims(tokens, np.array([0.0, *(helper.claim for helper in survey.helpers)]))
         for row, helper in enumerate(survey.helpers, start=1):
             alone = plan.move.heirs[row] and not pool.lenders.any()  # it must come to have every text
