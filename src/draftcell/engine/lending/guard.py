@@ -108,7 +108,7 @@ class Guard:
         if helper is not None and prefill.budget.peak + needed <= most:
             fits = True
             self._sent[-1] += needed
-        elif new and placement.own.leaving and not staying and self.move_s > MOVE_S:
+        elif new and placement.own.leaving and not staying and self.move_s > MARGIN**2 * MOVE_S:
             fits, limit = False, Limit.MOVE  # a drain waits for the text that there is, and nobody else may check it
         else:
             fits = prefill.budget.admits(text, new, most, now) or (not new and placement.find_refuge(text, staying))
