@@ -620,7 +620,7 @@ class SessionManager:
         self._scheduler.outbox.post(connection, self._put_off(connection, resume.ticket, (retry_s, reason), now))
 
     def _keep_room(self, phone: str, name: bytes, now: float) -> None:
-        """A reply that waits in doubt keeps its seat and its cache while its phone asks, or newcomers would take them."""
+        """A reply that waits in doubt keeps its seat and cache while its phone asks, or newcomers would take them."""
         seats, placement, session = self._seats, self._scheduler.placement, self._table.owned(phone, name)
         if session is None or session.finish or session.left or not session.tokens:
             return
