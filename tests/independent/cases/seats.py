@@ -121,7 +121,7 @@ async def lone_riders(case):
 
 
 async def overfull(case):
-    """A train fills a full cell further. Its own riders are still let in while it thins out."""
+    """A train fills a full cell further. Its own riders are refused until it has thinned out."""
     async with crowd_at(case, servers=4, cells=2, settings={"model": {"max_batch": 8, "fixed_ms": 100.0}}) as crowd:
         train = crowd.join(names(1000, 18), lambda: 2000, cell=1)
         await asyncio.sleep(2)
@@ -135,12 +135,12 @@ async def overfull(case):
         since = [(at - arrived, int(name), seated) for at, name, seated in crowd.admissions if at > arrived]
         case.expect("the train's riders who resumed in 5 s", sum(name >= 1000 and s < 5 for s, name, _ in since), 18)
         early = sum(name < 1000 and seated > usual + 1 for _, name, seated in since)
-        case.expect(f"whether any of {early} came in between {crowd.most} seats and {usual}", early > 0, True)
+        case.expect(f"whether any of {early} came in between {crowd.most} seats and {usual}", early > 0, False)
         case.expect(f"whether it thinned out, to {crowd.seated}", crowd.seated <= usual + 2, True)
 
 
 async def first_of_the_staff(case):
-    """No reply ends, so the seat must be borrowed."""
+    """No reply ends, and the seats that are left are for replies that resume."""
     async with crowd_at(case, secure=True, settings={"model": {"max_batch": 4, "fixed_ms": 100.0}}) as crowd:
         riders = (await crowd.fleet.command("token", "phone", *names(0, 80)))[1].split()
         guard = await crowd.fleet.credential("guard", "staff")
@@ -149,7 +149,7 @@ async def first_of_the_staff(case):
         case.expect("whether the cell is full", bool(crowd.refusals) and crowd.seated < 80, True)
         crowd.join([guard], lambda: 500)
         await asyncio.sleep(1)
-        case.expect("whether the guard has a seat", guard in crowd.sessions, True)
+        case.expect("whether the guard has a seat", guard in crowd.sessions, False)
         await asyncio.sleep(6)
 
 
