@@ -1,9 +1,10 @@
 """Stations with verifiers of their own, faults that name servers, and dark cells."""
 
 import pytest
-from checker.test_checker import PROMPT, broken, honest, report, stalled, target
+from checker.test_checker import PROMPT, SCENARIO, broken, honest, report, stalled, target
 
-from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Repair, Shares, Stored
+from draftcell.engine.limits import Limit
+from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Leave, Refuse, Repair, Shares, Stored
 from draftcell.lab.report.summary import print_summary
 
 DEAD = [Fault(1, "kill", servers=(2,)), Repair(20.2, "kill", servers=(2,))]
@@ -65,6 +66,23 @@ def test_a_planned_fault_must_strike_those_very_servers(capsys):
 def test_a_cell_is_dark_if_no_new_request_gets_a_token_while_somebody_waits_with_the_power_on(events, dark):
     assert broken(honest() + DEAD + events, faults=PLANNED) == ({"resume"} if dark else set())
     assert not broken(honest() + DEAD + events)
+
+
+@pytest.mark.parametrize(("left_s", "dark"), [(None, True), (3.5, True), (10.5, False)])
+def test_a_full_cell_may_refuse_everybody_only_while_it_sheds_riders(left_s, dark):
+    refusals = [Refuse(t, 7, "waiting", reason=Limit.FAILOVER) for t in range(3, 20)]
+    history = [
+        event for event in honest() if not (left_s and isinstance(event, Ack) and event.phone and event.t > left_s)
+    ]
+    history += DEAD + unanswered(2) + refusals + [Leave(left_s, 1)] * bool(left_s)
+    assert broken(history, faults=PLANNED) == ({"resume"} if dark else set())
+
+
+@pytest.mark.parametrize(("cache_tokens", "dark"), [(400, False), (4000, True)])
+def test_a_refusal_for_want_of_cache_counts_only_if_the_replies_take_much_of_one(cache_tokens, dark):
+    refusals = [Refuse(t, 7, "waiting", reason=Limit.CACHE) for t in range(3, 20)]
+    verifier = SCENARIO["verifier"] | {"prefill_token_ms": 0.1, "cache_tokens": cache_tokens}
+    assert ("resume" in broken(honest() + DEAD + unanswered(2) + refusals, faults=PLANNED, verifier=verifier)) == dark
 
 
 def test_first_token_times_count_the_unanswered_and_a_long_dead_server_is_no_fault():

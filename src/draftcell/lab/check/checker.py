@@ -14,6 +14,7 @@ from draftcell.lab.check.darkness import FirstWait, dark_spells
 from draftcell.lab.check.models import Models
 from draftcell.lab.check.notices import Notices
 from draftcell.lab.check.primaries import Primaries
+from draftcell.lab.check.refusals import Refusals
 from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored, count_ack, open_reply
 from draftcell.lab.check.shares import ShareTables
 from draftcell.lab.check.verdicts import Verdicts
@@ -45,6 +46,7 @@ class Checker:
         self.tally = Tally(scenario)
         self.replies: dict[str, Reply] = {}
         self._served_cells: set[int] = set()
+        self._refusals = Refusals(scenario)
         self.loads: list[events.Load] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
         self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
@@ -115,6 +117,7 @@ class Checker:
             case events.Refuse():
                 if reply := self._reply(event):
                     self.tally.refused(reply, event.t, event.reason)
+                    self._refusals.refused(reply, event.t, event.reason)
                     if reply.admitted_s is not None:
                         self.verdicts.broken("resume", event.t, f"{reply} was admitted, then refused: {event.reason}")
             case events.Wait():
@@ -185,7 +188,8 @@ class Checker:
         for gap in self._gaps():
             self.verdicts.broken("bench", end_s, gap)
         if any(fault.servers for fault in self.scenario.faults):
-            for cell, since_s, t in dark_spells(self.answered(), self.unanswered(), self.waits):
+            needed_s = self._refusals.needed_s
+            for cell, since_s, t in dark_spells(self.answered(), self.unanswered(), needed_s, self.waits):
                 what = f"cell {cell} was dark: for {t - since_s:.1f} s, somebody waited and no new request got a token"
                 self.verdicts.broken("resume", t, what)
 
@@ -213,7 +217,7 @@ class Checker:
         served = self._served_cells
         if not served:
             yield "no phone was shown a token"
-        for cell in sorted({spec.cell for spec in due} - served):
+        for cell in sorted({spec.cell for spec in due} - served - dict(self._refusals.needed_s).keys()):
             yield f"no phone of cell {cell} was shown a token"
         for cell in sorted(served - self.tally.cells_with_shares):
             yield f"the shaper of cell {cell} never applied a share"
@@ -265,6 +269,7 @@ class Checker:
         self._waiting[reply.phone] = reply
         self._shares.admit(reply.phone, reply.cell, t)
         self.tally.seat(reply.cell, t, 1)
+        self._refusals.seated(reply, reply.cell)
 
     def _ack(self, ack: events.Ack) -> None:
         reply = self._reply(ack)
@@ -300,7 +305,9 @@ class Checker:
             self._shares.release(move.phone, move.t)
             self._shares.admit(move.phone, move.cell, move.t, moved=True)
             self.tally.seat(reply.cell, move.t, -1)
+            self._refusals.unseated(reply)
             self.tally.seat(move.cell, move.t, 1)
+            self._refusals.seated(reply, move.cell)
         elif not (reply := self._latest.get(move.phone)) or reply.admitted_s is not None:
             return
         reply.moves += ((move.t, reply.cell),)
@@ -311,3 +318,4 @@ class Checker:
             self.waits.judge(reply, max(t, reply.progress_s), epoch)
             self._shares.release(phone, t)
             self.tally.seat(reply.cell, t, -1)
+            self._refusals.unseated(reply)

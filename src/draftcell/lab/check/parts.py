@@ -38,6 +38,7 @@ class Part(Struct):
     notices: list[events.Posting | events.Notice]
     loads: list[events.Load]
     served_cells: set[int]
+    needed_refusals_s: list[tuple[int, float]]
     stated: set[events.Text]  # these four are of the verifiers
     produced: dict[str, int]
     most_tokens: int
@@ -76,6 +77,7 @@ class PartChecker(Checker):
             notices=self._notices.all(),
             loads=self.loads,
             served_cells=self._served_cells,
+            needed_refusals_s=self._refusals.needed_s,
             stated=self._stated,
             produced=self._caches.produced,
             most_tokens=self._batches.most_tokens,
@@ -125,6 +127,7 @@ class PartChecker(Checker):
             reply.shown, reply.length, reply.stored = each.shown, each.length, each.stored
         self.loads += part.loads
         self._served_cells |= part.served_cells
+        self._refusals.needed_s += part.needed_refusals_s
         self._stated |= part.stated
         for session, tokens in part.produced.items():
             self._caches.produced[session] = max(tokens, self._caches.produced.get(session, 0))
