@@ -1,5 +1,7 @@
 # An overfull cell thins out
 
+This rule [was removed](one-rule-for-admission.md) in 0.6.0.
+
 ## The problem
 
 In [the second run of the metro](metro.md#the-second-run), an heir admitted nobody to its inherited cell for 17 s, while that cell fell from 754 seats to 454. Every test of admission was a threshold, and a cell that was far over one stayed shut until it was under it.

@@ -35,10 +35,19 @@ In an overfull cell the first shares of an epoch come one round trip to the shap
 
 A rider who moves with no word to the old cell keeps a seat there for up to 10 s, where it was 0.3 s.
 
+## Seats that were kept for phones that had left
+
+A reply that its phone has left looks on disk like one that is running. So if the shaper had restarted too, such phones could be given every seat, and an admitted one waited 11 to 12 s for them to lapse.
+A phone that was left out now takes an inherited seat that nobody has claimed, and so may the phone that it displaces. Any other resume may once 5 s have passed. Newcomers never do, so this costs no refusal.
+`test_it_gets_its_last_ack_in_time_although_phones_that_left_could_fill_every_seat` shows it.
+
+## A late leave
+
+An old link's resume and leave, delivered over 0.3 s apart, freed the seat of a phone that was on its way back. A leave within 5 s of taking a seat over now leaves it for as long as a silent phone's.
+So a rider who really leaves just after a failover holds a seat for up to 10 s. That cost was not measured. The test is in `tests/sim/test_late.py`.
+
 ## What is left
 
-If the shaper has restarted and over 1,200 phones have recent unfinished sessions, an admitted phone may find no seat until inherited ones lapse, which takes 10 s.
-A reply that its phone has left looks on disk like one that is running, so those phones get the seats. In a cell of 20 seats that eight phones had just left, one that lacked only its last ack was seated 11 to 12 s after the repair.
-`test_it_gets_its_last_ack_in_time_although_phones_that_left_could_fill_every_seat` is expected to fail. With four such phones it passes.
+After the crash of a busy hub, two admitted phones had no share for up to 0.5 s. That was seen once, on real processes. It was not traced, so no test shows it.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.

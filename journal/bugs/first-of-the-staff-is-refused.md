@@ -1,6 +1,6 @@
 # The first of the staff to reach a full cell must wait for a seat
 
-State: partly fixed
+State: open
 
 Found by: [simulating `overload-staff`](../staff.md)
 
@@ -12,13 +12,11 @@ That phone is refused until some reply ends. Where replies are short, that is on
 
 A primary keeps seats for staff only once it has seen one, so that other cells pay nothing. A new primary learns them afresh.
 
-## The fix
+## What was tried
 
-Staff may go 1% over the limit for new sessions, into the seats that are kept for those that resume. Nothing stands empty for that, so a cell with no staff still pays nothing.
-
-They never go over the 1,000 shares, or over what the verifier could carry. A fleet of several cells keeps 20 shares back anyway. A fleet's only cell gives all 1,000 to riders, so there the first of the staff still gets the next seat to come free.
-Keeping one for ever would have made every such cell one of 999.
+In 0.5.0 staff could go 1% over the limit for new sessions, into the seats that are kept for those that resume. That [was removed](../one-rule-for-admission.md), since those seats are owed.
+The first of the staff gets the next seat to come free. Keeping one for ever would make every cell pay.
 
 ## The test
 
-`tests/sim/test_staff.py` has both cases, and a crash while a seat is borrowed. The one in which riders hold every share is expected to fail.
+`test_the_first_of_the_staff_to_reach_a_full_cell_is_never_refused` in `tests/sim/test_staff.py` is expected to fail.

@@ -24,6 +24,8 @@ In the simulated `hub-lost`, the heir's cells admitted nobody for up to 10.5 s. 
 What is left is that a hub admits by its own cores, and never asks whether its heirs have the CPU for two of its cells each. Such an heir makes the resumes that it has no turns for wait.
 With two cells of 100 riders, the last resumed after 1.8 s at 20 µs a call, 2.7 s at 30 µs and 6.9 s at 40 µs. A real core takes about 2 µs, so that last case stands for some 4,000 riders on one.
 
+Since 0.6.0 an overfull cell [admits nobody](../one-rule-for-admission.md) again, so those spells are back. A hub still admits by its own CPU, and not by its heirs'. Time ran out before that was tried.
+
 ## The tests
 
 `test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` in `tests/sim/test_hub.py`. What is left is `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` there, which is expected to fail.

@@ -78,7 +78,7 @@ The tests are `test_a_dead_servers_riders_get_the_rate_of_its_neighbours_own` an
 
 ## The reserve was not wholly won back
 
-This was mended in cdcd70e2, which lets any overfull cell admit one rider for every two who leave. `test_a_fleet_whose_server_stays_dead_wins_its_reserve_back` wants no wait over 1.4 s, from 25 to 30 s after the loss, and was an expected failure until then. It got 1.446 s, which is one batch more than the usual 1.361 s.
+This was mended in cdcd70e2, which let any overfull cell admit one rider for every two who left. It [now admits none](../one-rule-for-admission.md). `test_a_fleet_whose_server_stays_dead_wins_its_reserve_back` wants no wait over 1.4 s, from 25 to 30 s after the loss, and was an expected failure until then. It got 1.446 s, which is one batch more than the usual 1.361 s.
 The heir still checked 58 to 60 sessions then, so its round had no slack.
 
 It passed at 2c7a6114 and failed at c81d7016, and the commit between them was not found. The pass was luck: on seeds 2 to 5, 2c7a6114 gives 1.445, 1.445, 1.362 and 1.361 s.

@@ -17,9 +17,9 @@ It seems to have just forgotten a slow spell, and so to have had only a few batc
 
 ## The fix
 
-- A cell that is shedding load always has one place. Its rider waits for up to 10 s after the forecast stops fitting, and later riders do not.
+- A verifier that is too slow for any failover has one place, if it checks nobody else. Its rider waits for up to 10 s after the forecast stops fitting, and later riders do not.
 - The cost of a sequence is at most the longest batch's time, divided by the largest batch's size. That is true of any verifier whose speed is steady. If one slows down while its batches are small, the ceiling rises only as they grow.
 
 ## The test
 
-`tests/sim/test_thinning.py` has a verifier with batches of 1.9 s, and a test of the estimate replays such batches. With the first rule alone, `tests/models/test_assistant.py` passed on those two cores, where it had been refused throughout.
+`tests/sim/test_admission.py` has a verifier with batches of 1.9 s, and a test of the estimate replays such batches. With the first rule alone, `tests/models/test_assistant.py` passed on those two cores, where it had been refused throughout.

@@ -131,13 +131,24 @@ In the wait of 2.0003 s, of seed 7052, a helper checked one turn twice. Why its 
 
 ## Jitter between servers
 
-The gap counts five round trips, each at the least of late. The full cell with slow saves in `tests/sim/test_handover.py` has trips of 60 to 220 ms, so its gap is about 0.1 s too short. It moves as soon as it seems to fit.
+The gap counted five round trips, each at the least of late. The full cell with slow saves in `tests/sim/test_handover.py` has trips of 60 to 220 ms, so its gap is about 0.1 s too short. It moves as soon as it seems to fit.
 
 | Round trips counted at | Longest waits of seeds 1 to 6, s | The drains took, s |
 | --- | --- | --- |
-| The least, as now | 1.97, 1.24, 1.68, 1.74, **2.01**, 1.95 | 4.9 to 11.4 |
+| The least | 1.97, 1.24, 1.68, 1.74, **2.01**, 1.95 | 4.9 to 11.4 |
 | The least, with saves as measured | The same, but 1.63 for seed 5 | 6.3 to 11.4 |
 | The median | 1.60, 1.90, 1.61, 1.61, 1.65, 1.56 | 12.0 to 15.8 |
 
-The median is safe, but shuts the cell for about twice as long, and breaks that test's 12 s. Neither trial was kept. The cure is a quicker move: the successor's verifier is idle for 0.6 s while it is confirmed.
-In 60 cells of 44 riders with as much jitter or more, no wait passed 1.84 s. `test_a_moves_budget_counts_the_jitter_between_servers` is expected to fail.
+The median is safe, but shuts the cell for about twice as long, and breaks that test's 12 s. Neither trial was kept then. The cure is a quicker move: the successor's verifier is idle for 0.6 s while it is confirmed.
+In 60 cells of 44 riders with as much jitter or more, no wait passed 1.84 s.
+
+Refusals are allowed and late tokens are not, so the gap now counts the five longest of the last eight trips. These are seeds 1 and 5 of that cell, on the code of 0.6.0:
+
+| Round trips counted at | Longest wait, s | The drain took, s | Refusals |
+| --- | --- | --- | --- |
+| The least | 1.54, 1.58 | 7.5, 9.0 | 1,487, 1,813 |
+| **The five longest** | 1.43, 1.34 | 18.6, 18.2 | 4,467, 4,371 |
+| The longest, five times (MAXCOMMIT) | 1.33, 1.30 | 27.9, 29.8 | 8,043, 8,877 |
+
+The least was not late in those two runs. A process that is short of CPU still uses it, as its trips include its own delays, which staying would not end.
+The test's 12 s became 20 s, and it now holds waits to 1.5 s. `test_a_moves_budget_counts_the_jitter_between_servers` passes. No test shows the late moves on real processes above.

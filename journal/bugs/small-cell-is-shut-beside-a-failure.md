@@ -1,6 +1,6 @@
 # A small cell beside a lost hub admitted nobody
 
-State: fixed
+State: open, and now a stated limit. The fix below spent a neighbour's 5 s to save refusals, so it [was removed](../one-rule-for-admission.md) in 0.6.0.
 
 Found by: killing a hub on real processes
 
@@ -34,4 +34,4 @@ A first try also waived the cell's own failover, which cut most of the heir's sp
 
 ## The test
 
-In `tests/sim/test_thinning.py`, a cell of six riders replaces the only one who leaves, and a cell that nobody leaves admits nobody.
+In `tests/sim/test_admission.py`, such a cell admits nobody until its neighbour's failover has the time, and then opens by itself.

@@ -5,6 +5,7 @@ from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
 from simulated import events, fleet, flowing
 
+from draftcell.lab.sim.world import LateError
 from draftcell.protocol.peer import Wait, encode
 from draftcell.sessions import waits
 from draftcell.sessions.lines import CLOSED
@@ -61,4 +62,20 @@ def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_would_fill_t
     sim.run_to(20)
     assert sim.record(0).unmerged and flowing(sim) - {0} and events(sim, "refuse", 18)
     start()
+    sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="no-cache-after-a-doubt.md")
+def test_so_does_one_that_only_the_missing_server_has():
+    old = {"count": 1, "prompt_bytes": 4000, "reply_tokens": 1000}
+    new = {"cell": 0, "count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}
+    sim = fleet({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 0.1, "cache_tokens": 4000}, old, new)
+    sim.run_for(3)
+    starts = [sim.faults.inject("kill", machine) for machine in sim.machines.values()]
+    for name, start in zip(("s0", "s1"), starts, strict=False):
+        sim.faults.inject("wipe", sim.machines[name])()
+        start()
+    sim.run_to(20)
+    assert sim.record(0).unmerged and flowing(sim) - {0}
+    starts[2]()
     sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")

@@ -80,8 +80,8 @@ def make_plan(before: Snapshot) -> Plan:
     fast = {row for row in fast if lost[row].pressing and pool.may_host[row] and not pool.leaving.any()}
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
     moves += [each for each in level(pool, free) if each.column not in placed]
-    losses = failover, move, lost, fast, room_of(pool, heirs)
-    plan = Plan(moves, copies.orders, copies.hurried, invited, slow, *limits, outgrown, *losses)
+    orders, room = copies.orders, room_of(pool, heirs)
+    plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
         spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S

@@ -45,5 +45,5 @@ class Refusals:
         self._refused_with[reply.cell] = seats
 
     def _size(self, reply: Reply) -> int:
-        shared = sum(self._scenario.prefix_bytes.get(name, self._scenario.notice_bytes) for name in reply.shared)
+        shared = sum(self._scenario.prefix_bytes.get(name, self._scenario.notice_bytes or 0) for name in reply.shared)
         return shared // TOKEN_BYTES + reply.prompt_tokens + reply.length

@@ -1,0 +1,40 @@
+# A long reply was admitted although no other server had room for it
+
+State: fixed
+
+Found by: a tester of failovers, at 8abbf692
+
+## How it showed
+
+Three stations each admitted one rider whose text took over half of a cache. After one kill, that station's rider waited 21 s, and its heir's 18 s.
+A reply that was too long for any standby's cache was admitted too, and could never resume.
+
+## What caused it
+
+- A verifier's first text skipped the test of the pool's room.
+- The heirs' room was summed, and claimed in proportion, although a text cannot be divided.
+- Cells that admitted at the same moment each saw the others empty.
+- A session that started on a helper needed room only there, and nowhere if that helper was lost.
+
+## The fix
+
+- [There are no waivers](../one-rule-for-admission.md).
+- A text is long if it may come to over 7% of a cache. For the loss of each verifier, its long texts must pack whole into the others, and the cell claims that room where they would go (`pool/room.py`).
+- A cell that gives away over 7% of a cache between two reviews takes its own room first, then asks its heirs again, and only then admits. Of two that race, at least one sees the other. If both do, both refuse, and their phones retry at different times.
+
+Two of the three riders are now admitted. After the kill, on real processes, they waited 1.3 and 0.2 s.
+
+## What it cost
+
+Such a newcomer waits for one round trip between servers, beside its prefill. A reply that no heir's cache could hold is refused for as long as that is so.
+Three simulated cells of 8 riders on caches of 4,000 tokens fell from 184 to 173 tokens/s, with 494 refusals where there had been 487. A fleet with caches of 200,000 did not change.
+
+## What was guessed wrong
+
+- The waiver looked like the whole cause. But by the arithmetic of the pool's room, each of the three texts passes that test in an empty fleet.
+- Packing texts at their greatest lengths refused four replies that did fit, since they would not all be longest at once. They are now packed by their peak.
+- A drain with no lender then took over 30 s in one test. It had always let newcomers in as soon as its move just fitted, and then had to shed them. It now waits for a margin.
+
+## The tests
+
+`tests/sim/test_long_texts.py`.
