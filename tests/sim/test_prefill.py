@@ -236,7 +236,14 @@ def test_replies_that_were_given_up_do_not_keep_the_others_out_of_a_small_cache_
         quitter.send(wire.Leave())
         sim.run_for(0.45)
     request, probe = wire.Request("When?", 1, max_tokens=1500), Probe(sim)
-    sim.faults.inject("hang_verifier")  # so that it is admitted, and has no token yet
+    start = service(sim).scheduler.start
+
+    def hang_and_start(seat, *times):
+        if seat.phone == "probe":
+            sim.faults.inject("hang_verifier")  # so that it is admitted, and has no token yet
+        start(seat, *times)
+
+    service(sim).scheduler.start = hang_and_start
     probe.ask(request)
     sim.faults.inject("kill")
     sim.run_until(lambda: sim.primary().name != "s0" and sim.serving(), 2, "a takeover")
