@@ -41,3 +41,8 @@ Longer chunks would raise the rate by 6%, and delay the last turn by as much as 
 A station that restarts while its backhaul is cut has only its own verifier. With 150 riders, the independent check's `site` resumed up to 0.36 s late on free cores, and 1.01 s in the eleventh check.
 
 `test_replies_resume_after_a_power_cut_that_empties_every_cache` in `tests/sim/test_open_waits.py` is expected to fail.
+
+## In 0.6.0
+
+That arithmetic binds only a cell that has admitted so much. Admitting no more live text than the pool can prefill in the 5 s would keep the promise, at an estimated 120 to 155 riders a verifier where there are now 800. Time ran out before that was built or measured.
+A tester also saw recoveries of 7 to 15 s with workers or a plug-in on four cores, and late ones while a full cell made its TLS handshakes. Neither was traced, and no test shows them.

@@ -11,8 +11,6 @@ Only the first row is about text. Most of the rest is on hubs whose cache holds 
 | Seeds | What the check said | Cause |
 | --- | --- | --- |
 | 60006102 `third` at 260a3adc | `lost` | [Nobody remembered the former candidate that had the last copy](former-candidate-that-nobody-remembers.md). Real servers would have, but not if one more folder had been wiped. |
-| 60005581 `third` at 0e9f8c2c, 60005871 `notices` at b9902d24 | Resumes of 24.6 and 21.7 s, which were 11 and 16 s late | The home restarted with batches of 0.6 s, and recovered its cell. A verifier that is slow from its start takes that for usual, so the cell stayed and was prefilled at under 100 tokens a second, beside sound standbys. Both fail at 07afceb4 too. `tests/sim/test_late_leaving.py` has this as an expected failure. |
-| 60003692 `hub` at ce578370 | A wait of 50 s | The phone rightly waited out a doubt, until 9 s before the end. Others had filled the cache meanwhile, and a running reply is never put out. Keeping room for every waiting reply would shut out new riders for as long as a server stays dead. `tests/sim/test_late_waiting.py` has this as an expected failure. |
 | 60004939 `notices` at 1ecfdc04 | Not home in 30 s | It took 75 s. The home's own new prompts had all of its prefill, and copies for a return home go after those. The cell was served meanwhile. |
 | 60003382 `hub` and 60003828 `notices` at ce578370, 65000179 `hub` at 1ecfdc04 | The same | The first two were also waiting for the home's prefill. The third was not traced. |
 | 65000075 `hub` at 1ecfdc04 | No phone of one cell got a token | 30 phones shared caches of 4,000 tokens, and that cell's texts needed 1,400. A worker keeps room for the longest text that it has refused, but other workers' shorter texts take that room before enough has come free. |
@@ -26,6 +24,23 @@ Only the first row is about text. Most of the rest is on hubs whose cache holds 
 
 Single fleets were run with the stricter judges of 1ecfdc04, and none had an alarm about text. Not every seed has each fleet. At that commit, 500 seeds of `hub` from 65000000 gave the two failures above, and none failed of 600 of `notices` from 65000000 or of `wavering` from 66000000.
 At 98c37617, none failed of 130 of `first` from 67000000 or 250 of `sited` from 68000000.
+
+## Replayed for 0.6.0
+
+[A verifier that was slow from its start](slow-verifier-keeps-a-recovered-cell.md) and [a reply that had waited out a doubt](no-cache-after-a-doubt.md) now have their own files.
+`tests/sim/test_open_seeds.py` has the seeds below that still fail, as two expected failures. Time ran out before any of those was mended.
+
+| Seeds | What the check says now | What the replay shows |
+| --- | --- | --- |
+| 60002026 `hub` | No phone of one cell got a token | Its only phone was never admitted. Its prompt of 1,217 tokens was prefilled at 15 to 45 tokens a second, by a worker with a small share of a verifier of one slot, and lacked 27 when the run ended. |
+| 77001724 `notices`, 77001780 `hub` | Nothing. They had said the same. | No phone of that cell was admitted. Its requests stood in the cache's line behind others, while running replies held the room. The servers behave as before, and [the checker has changed](../one-rule-for-admission.md#the-checker). In the first, the heir's worker was never asked for more room, so the refusals may not all have been needed. |
+| 65000075 and 60001901 `hub` | Nothing. They had said the same. | Their runs have shifted. The cause given above for the first was not mended. |
+| 77001315 `third` | A wait of 3.6 s | The cell returned to a home whose verifier was slow. |
+| 77001165 `notices` | A wait of 2.09 s | It began with the return to a hub's worker. |
+| 82000124 `notices` | A wait of 2.76 s | It began just after a handover for a full disk. Not traced. |
+| 82000005 `sited` | A resume 12.6 s late | The wait ended with the cell's doubt. Why that phone [was not served in doubt](replies-wait-in-doubt.md) was not traced. |
+| 77000466 `hub` | Not home in 30 s | Not traced |
+| 77000380, 77000487 and 77001185 `hub`; 77000786 `first` | Nothing. They were late at 8abbf692. | Not traced, so they may pass only because their runs have shifted. |
 
 ## The sweeps of 0.5.0 in all
 

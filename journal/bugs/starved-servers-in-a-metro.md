@@ -24,3 +24,7 @@ A fleet in which every server is short has nowhere to shed to.
 ## The tests
 
 `tests/sim/test_shedding.py` has one for each rule but the last, and the first in `tests/sim/test_starved_servers.py` now passes. The second is expected to fail, and shows the sudden loss.
+
+## In 0.6.0
+
+A server that is short of CPU now [admits nobody](../one-rule-for-admission.md), which does not help those whom it has admitted. Time ran out before a larger reserve of CPU was tried, and the metro was not run again.

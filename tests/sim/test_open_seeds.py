@@ -1,0 +1,18 @@
+"""Seeds of `chaos` that still fail. A run shifts with any change to the core, so one seed's passing proves little."""
+
+import pytest
+
+from draftcell.lab.sim.chaos import run_seed
+from draftcell.lab.sim.world import LateError
+
+LATE = {77001315: "third", 82000005: "sited", 77001165: "notices", 77000466: "hub", 82000124: "notices"}
+UNANSWERED = {60002026: "hub"}
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
+@pytest.mark.parametrize("seeds", [LATE, UNANSWERED], ids=["late", "unanswered"])
+def test_these_fleets_keep_their_times(seeds):
+    for seed, fleet in seeds.items():
+        for failure in run_seed(seed, only=fleet).failures:
+            assert failure.kind == "late" or "was shown a token" in failure.what, failure
+            raise LateError(failure.what)
