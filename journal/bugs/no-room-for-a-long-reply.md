@@ -33,6 +33,7 @@ Three simulated cells of 8 riders on caches of 4,000 tokens fell from 184 to 173
 
 - The waiver looked like the whole cause. But by the arithmetic of the pool's room, each of the three texts passes that test in an empty fleet.
 - Packing texts at their greatest lengths refused four replies that did fit, since they would not all be longest at once. They are now packed by their peak.
+- An empty cell claimed room for a text that it had refused. That shut a smaller heir altogether, and empty cells could keep each other shut for ever. Such a claim is now marked. It takes at most 45% of the heir's own cache, and none of an empty one.
 - A drain with no lender then took over 30 s in one test. It had always let newcomers in as soon as its move just fitted, and then had to shed them. It now waits for a margin.
 
 ## The tests

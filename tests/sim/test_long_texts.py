@@ -1,7 +1,14 @@
 """A reply that fills over half of a cache is admitted only while one other verifier has room for all of it."""
 
 import pytest
-from simulated import events, fleet, flowing
+from msgspec.structs import replace
+from simulated import events, fleet, flowing, scenario
+
+from draftcell.lab.scenario.spec import VerifierSpec
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.trial import Trial
+from draftcell.pool.room import Room
+from draftcell.settings import ControlSettings
 
 VERIFIER = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 0.2, "cache_tokens": 4000}
 LONG = {"count": 1, "prompt_bytes": 100, "reply_tokens": 2400, "agreement": 0.4}
@@ -46,3 +53,27 @@ def test_short_replies_at_its_heirs_leave_room_for_all_of_it_on_one():
     for at_s in range(9, 20):
         sim.run_to(at_s)
         assert max(sim.machines[name].node.resources.prefill.budget.room for name in ("s1", "s2")) > 2400
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_one_that_is_refused_does_not_shut_its_smaller_heirs(lend):
+    stations = [{"server": server, "verifier": {"cache_tokens": 2000}} for server in (1, 2)]
+    short = [{"cell": cell, "count": 1, "join_s": 6, "reply_tokens": 300} for cell in (1, 2)]
+    sim = fleet(VERIFIER, LONG | {"join_s": 3}, *short, lend=lend, stations=stations)
+    sim.run_to(9)
+    assert flowing(sim) == {1, 2}
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_empty_cells_that_have_all_refused_one_do_not_keep_each_other_shut(lend, monkeypatch):
+    monkeypatch.setattr(Room, "fits", False)
+    sim = fleet(VERIFIER, *(LONG | {"cell": cell, "join_s": 3} for cell in range(3)), lend=lend)
+    sim.run_to(6)
+    monkeypatch.undo()
+    sim.run_until(lambda: flowing(sim, 0.5), 8, "an admission")
+
+
+def test_one_is_admitted_although_its_heirs_divide_their_caches_between_workers():
+    plan = scenario(LONG | {"join_s": 3}, lend=True)
+    sim = Trial(replace(plan, verifier=VerifierSpec(**VERIFIER)), ControlSettings(), Hardware(workers=3), 1)
+    sim.run_until(lambda: flowing(sim, 0.5), 12, "an admission")

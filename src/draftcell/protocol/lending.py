@@ -71,6 +71,7 @@ class Warm(Message):
     most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
     kept: bool = False  # it must not stop, since running replies may have too few other verifiers of its engine
     brief: bool = False  # the cell is about to move, and its next turns must find no long batch running
+    hoped: bool = False  # the claim is only for a text that the cell has refused
 
 
 class Foresee(Message):

@@ -254,7 +254,7 @@ class Guard:
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
         budget = placement.prefill.budget
-        tokens = budget.to_claim(now)
+        tokens, self._helpers.hoped = budget.to_claim(now), not budget.peak
         room = plan.room if budget.peak else plan.room.adding(Text(tokens, 0))  # one that it has refused
         claims = room.claims(tokens, np.array([0.0, *(helper.claim for helper in survey.helpers)]))
         for row, helper in enumerate(survey.helpers, start=1):

@@ -135,6 +135,7 @@ class Helpers:
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
+        self.hoped = False  # see `Warm`
         self.steady = False  # the cell's plan, so they share half as many polls
         self._all_polled_at = -inf
         self._context = context
@@ -211,7 +212,7 @@ class Helpers:
         orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]
         self._polls += 1
         brief = self.leaving and helper.sessions > 0
-        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief
+        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief, self.hoped
         self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 

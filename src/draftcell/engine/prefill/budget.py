@@ -23,6 +23,10 @@ FULL_PART = 0.97
 OWN_PART = 0.45  # that this server's own sessions can win back from a neighbour's claim
 
 
+def _largest(claims: dict[int, tuple[int, float]], now: float) -> int:
+    return max((tokens for tokens, until in claims.values() if until > now), default=0)
+
+
 class CacheBudget:
     """Owns the forecast of the cache's peak, and the room that neighbours count on if they fail."""
 
@@ -35,6 +39,7 @@ class CacheBudget:
         self._cache = cache
         self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
         self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
+        self._hopes: dict[int, tuple[int, float]] = {}  # the same, for a text that it has refused
         self._most_sessions: dict[int, tuple[int | None, float]] = {}  # the same, for the turns that they leave
         self._line: dict[bytes, tuple[int, float]] = {}  # the same by session, in the order of their first refusals
         self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
@@ -56,17 +61,15 @@ class CacheBudget:
         return ceil(self.peak / FULL_PART)
 
     def wanted_limits(self, now: float) -> tuple[int, int, int]:
-        """Of the cache: for those texts, for its neighbours' claims too, and then for a text that it has refused."""
+        """Of the cache: for those texts, for its neighbours' claims too, and then for a text that was refused."""
         (refused, until), claimed = self._refused, self.peak + self._claimed(now)
-        return self.least_limit, ceil(claimed / NEW_PART), ceil((claimed + refused * (until > now)) / NEW_PART)
+        most = max(claimed + refused * (until > now), self.peak + _largest(self._hopes, now))
+        return self.least_limit, ceil(claimed / NEW_PART), ceil(most / NEW_PART)
 
     def to_claim(self, now: float) -> int:
-        """Of its heirs. A worker's room follows the claims on it, so an empty cache claims for a text that it refused.
-
-        That never takes the part that an heir's own sessions can win back.
-        """
+        """Of its heirs. A worker's room follows the claims on it, so an empty cache claims for a refused text."""
         refused, until = self._refused
-        return self.peak or max(min(refused * (until > now), int((NEW_PART - OWN_PART) * self._cache.whole)), 1)
+        return self.peak or max(refused * (until > now), 1)
 
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
@@ -75,9 +78,10 @@ class CacheBudget:
         wanted, until = self._wanted
         return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 
-    def claim(self, cell: int, tokens: int, now: float, most_sessions: int | None = None) -> None:
+    def claim(self, cell: int, tokens: int, now: float, most_sessions: int | None = None, hoped: bool = False) -> None:
         """It outlasts the longest time between a primary's polls."""
-        self._claims[cell] = tokens, now + AUDIT_S
+        self._claims[cell] = tokens * (not hoped), now + AUDIT_S
+        self._hopes[cell] = tokens * hoped, now + AUDIT_S
         self._most_sessions[cell] = most_sessions, now + AUDIT_S
 
     def most_sessions(self, now: float) -> float:
@@ -120,7 +124,9 @@ class CacheBudget:
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
 
     def _claimed(self, now: float) -> int:
-        return max((tokens for tokens, until in self._claims.values() if until > now), default=0)
+        """Room for a refused text is not owed. An empty cache keeps none, or two would wait for each other."""
+        hoped = min(_largest(self._hopes, now), int((NEW_PART - OWN_PART) * self._cache.whole)) if self.peak else 0
+        return max(_largest(self._claims, now), hoped)
 
     def _ahead(self, text: CachedText) -> int:
         before = takewhile(lambda item: item[0] != text.entry.key, self._line.items())
