@@ -27,7 +27,7 @@ Two of the three riders are now admitted. After the kill, on real processes, the
 ## What it cost
 
 Such a newcomer waits for one round trip between servers, beside its prefill. A reply that no heir's cache could hold is refused for as long as that is so.
-Three simulated cells of 8 riders on caches of 4,000 tokens fell from 184 to 173 tokens/s, with 494 refusals where there had been 487. A fleet with caches of 200,000 did not change.
+Three simulated cells of 8 riders on caches of 4,000 tokens gave 184 tokens/s with 487 refusals before. A first version alone gave 173 and 494. With the corrections below and the other changes to admission, they give 184 and 480. A fleet with caches of 200,000 did not change.
 
 ## What was guessed wrong
 
