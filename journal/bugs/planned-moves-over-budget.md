@@ -148,7 +148,7 @@ Refusals are allowed and late tokens are not, so the gap now counts the five lon
 | --- | --- | --- | --- |
 | The least | 1.54, 1.58 | 7.5, 9.0 | 1,487, 1,813 |
 | **The five longest** | 1.43, 1.34 | 18.6, 18.2 | 4,467, 4,371 |
-| The longest, five times (MAXCOMMIT) | 1.33, 1.30 | 27.9, 29.8 | 8,043, 8,877 |
+| The longest, five times (ba5f17a7) | 1.33, 1.30 | 27.9, 29.8 | 8,043, 8,877 |
 
 The least was not late in those two runs. A process that is short of CPU still uses it, as its trips include its own delays, which staying would not end.
 The test's 12 s became 20 s, and it now holds waits to 1.5 s. `test_a_moves_budget_counts_the_jitter_between_servers` passes. No test shows the late moves on real processes above.
