@@ -39,12 +39,16 @@ def test_neither_a_reload_nor_a_start_takes_an_edit_that_deletes(tmp_path):
         assert fleet.cell("a") == {} and ADVICE not in fleet.run("status").stdout
 
 
-def test_a_server_waits_if_its_file_has_lost_a_cell_and_the_home_too(tmp_path):
+def test_a_start_serves_on_if_its_file_has_lost_a_cell_and_the_home_too(tmp_path):
     with real_fleet(tmp_path) as fleet:
-        fleet.kill("c")
-        fleet.write(replace(fleet.settings, servers=fleet.settings.servers[1:], cells=()))
-        fleet.start("c")
-        until(lambda: "waiting for the fleet's settings: an edit of" in fleet.log("c"))
+        asyncio.run(first_tokens(fleet, Request("Next train?", 1, 20)))
+        for name in "abc":
+            fleet.kill(name)
+        fleet.write(replace(fleet.settings, servers=fleet.settings.servers[1:], cells=(CellSettings(id=7, home="b"),)))
+        fleet.start("b"), fleet.start("c")
+        until(lambda: any(each.get("serving") and each["sessions"] == 1 for each in map(fleet.cell, "bc")))
+        until(lambda: any(fleet.cell(name, 7).get("serving") for name in "bc"))
+        assert "apply --deleting 0" in fleet.log("b")
 
 
 def test_a_first_edition_is_compared_with_the_file_of_every_server(tmp_path):

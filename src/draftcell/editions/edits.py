@@ -45,7 +45,12 @@ def losses(old: Fleet, new: Fleet) -> list[str]:
 
 def sparing(old: dict[str, Any], new: dict[str, Any], lost: Container[str]) -> dict[str, Any]:
     """The new settings, but with those losses undone."""
-    spared = new | {"cells": [*new["cells"], *(cell for cell in old["cells"] if str(cell["id"]) in lost)]}
+    cells, servers = [cell for cell in old["cells"] if str(cell["id"]) in lost], list(new["servers"])
+    gone = {cell.get(key) for cell in cells for key in ("home", "site_disk")} - {each["name"] for each in servers}
+    for place, server in enumerate(old["servers"]):
+        if server["name"] in gone:
+            servers.insert(place, server)
+    spared = new | {"cells": [*new["cells"], *cells], "servers": servers}
     if "retention_s" in lost:
         spared.pop("retention_s", None)
         spared |= {key: value for key, value in old.items() if key == "retention_s"}

@@ -49,15 +49,20 @@ class KeepingUp:
             self._progress = msgspec.json.decode(answer, type=Progress)
             self._starting &= not question.store
             self._review()
-            if self._resources.behind:
+            if self._lacking:
                 await self._rest(pause_s)
-            pause_s = min(2 * pause_s, SLOWEST_S) if self._resources.behind else SOONEST_S
+            pause_s = min(2 * pause_s, SLOWEST_S) if self._lacking else SOONEST_S
+
+    @property
+    def _lacking(self) -> bool:
+        """It knows of a later edition, even if no server that has that is in touch now."""
+        return self._resources.behind or self._progress.obeyed > self._editions.number
 
     async def _rest(self, seconds: float) -> None:
         """Unless requests begin to wait."""
         was_since = self._down_since
         for _ in range(round(seconds / SOONEST_S)):
-            if self._down_since == was_since and self._resources.behind:
+            if self._down_since == was_since and self._lacking:
                 await asyncio.sleep(SOONEST_S)
                 self._review()
 
@@ -78,6 +83,6 @@ class KeepingUp:
             self._down_since = inf
             barrier.lift()
         resources.behind = bool(self._editions.ahead_of(self._editions.number))
-        resources.stuck = resources.behind and (self._progress.stuck or now > self._down_since + STUCK_S)
-        if resources.behind:
+        resources.stuck = self._lacking and (self._progress.stuck or now > self._down_since + STUCK_S)
+        if self._lacking:
             self._wanted.set()

@@ -80,14 +80,18 @@ class LaterEditions:
 
     async def enforce(self) -> None:
         async with self._denying:
-            while (wanted := self.denials()) != self._in_force:
-                self._in_force = wanted  # unless a reload ends meanwhile
-                try:
+            try:
+                while (wanted := self.denials()) != self._in_force:
+                    self._in_force, number = wanted, self._number  # unless a reload ends meanwhile
                     await self.deny(wanted)
-                except UserError:
-                    self._in_force = None
-                    raise
-            self.obeyed = max(edition_number(each.id) for each in (self._taken, *self._known))
+            except UserError:  # a new provider's keys are missing, which only denies more
+                self._in_force, self.obeyed = None, number
+                raise
+            self.obeyed = self._number
+
+    @property
+    def _number(self) -> int:
+        return max(edition_number(each.id) for each in (self._taken, *self._known))
 
     async def keep(self) -> None:
         if (known := self._known) != self._saved:

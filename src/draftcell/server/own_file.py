@@ -21,7 +21,7 @@ def for_start(file: FleetFile, last: Edition | None) -> tuple[Edition, str]:
     spared = Edition(sparing(last.settings, file.shared, lost))
     try:
         file.fleet(spared)
-    except UserError:  # a cell has lost its home too, so the server waits for an edition
+    except UserError:  # the two do not fit together, so the server waits for an edition
         spared = Edition({})
     return spared, _unnamed(file, lost)
 
