@@ -73,7 +73,16 @@ class Admin:
         return await self.status(request, postponed)
 
     async def discard(self, request: web.Request) -> web.Response:
+        """A restart ends the drain, and the folder then fills again."""
+        await self._obey("stay", b"")
         await purges.discard(self._node)
+        await self._obey("stay", b"")
+        return await self.status(request)
+
+    async def undrain(self, request: web.Request) -> web.Response:
+        """A server that is stopping would take its cells back, and stop all the same."""
+        await self._obey("stay", b"")
+        self._node.undrain()
         return await self.status(request)
 
     async def erase(self, request: web.Request) -> web.Response:
@@ -170,7 +179,7 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
             *(web.route(method, f"{CELL}/notice", posting) for method in ("GET", "PUT", "DELETE")),
             web.post(f"{CELL}/recover", admin.command(partial(_recover, node))),
             web.post("/drain", admin.command(lambda _: node.drain())),
-            web.delete("/drain", admin.command(lambda _: node.undrain())),
+            web.delete("/drain", access.guard(admin.undrain, "admin")),
             web.post("/erase", access.guard(admin.erase, "admin")),
             web.delete("/sessions", access.guard(admin.discard, "admin")),
             web.post("/reload", access.guard(partial(admin.order, "reload"), "admin", "reload")),

@@ -33,7 +33,7 @@ from draftcell.settings import Fleet, ServerSettings
 JOIN_EVERY_S = 2.0
 MOST_ASKED = 2  # other servers, for an edition
 
-Order = Literal["settings", "check", "take", "reload", "restart", "catch up"]
+Order = Literal["settings", "check", "take", "reload", "restart", "catch up", "stay"]
 Obey = Callable[[Order, bytes], Awaitable[str]]
 
 
@@ -128,6 +128,10 @@ class Keeper:
             return msgspec.json.encode(self._edition).decode()
         if order == "catch up":
             return msgspec.json.encode(await self._catch_up(msgspec.json.decode(body, type=Question))).decode()
+        if order == "stay":
+            if self._signals.ending:
+                raise UserError(f"{self._name} is stopping or restarting, so run this again once it is back")
+            return ""
         if order == "restart":
             await check_program()
             file = FleetFile(self._file.path)

@@ -87,6 +87,8 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
         trial = TrialRecord(launch.data)
         held = await _take_holdings(config, trial, clock, stack, signals)
         node = start_node(config, clock, held, keeper.obey, stack, batch_recorder(config, held.verifier))
+        node.succeed(signals.standing())
+        signals.standing = lambda: node.standing
         disk_only = config.server.disk_only
         # Before it has a cell to stall.
         texts = {} if disk_only else files_for_phones(config.model.name, held.verifier.text)

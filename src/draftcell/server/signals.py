@@ -4,9 +4,15 @@ import asyncio
 import os
 import signal
 import sys
+from collections.abc import Callable
 from typing import NoReturn
 
+import msgspec
+
+from draftcell.cell.standing import Standing
 from draftcell.streams import finish_log
+
+STANDING = "DRAFTCELL_STANDING"  # in the environment, from one start of a process to the next
 
 
 class Signals(asyncio.Queue[signal.Signals]):
@@ -14,6 +20,11 @@ class Signals(asyncio.Queue[signal.Signals]):
 
     ending = False
     again = False  # once it has ended
+
+    def __init__(self) -> None:
+        super().__init__()
+        handed = msgspec.json.decode(os.environ.pop(STANDING, "[]"), type=Standing)
+        self.standing: Callable[[], Standing] = lambda: handed
 
     def catch(self, number: signal.Signals) -> None:
         asyncio.get_running_loop().add_signal_handler(number, self._caught, number)
@@ -31,8 +42,13 @@ class Signals(asyncio.Queue[signal.Signals]):
             self.ending, self.again = True, False
 
     def start_again(self) -> NoReturn:
-        """Become a new process start, as a supervisor would make. That would forget a SIGTERM."""
+        """Become a new process start, as a supervisor would make. That would forget a SIGTERM.
+
+        A restart that nobody ordered, which is one for damage, ends no drain.
+        """
         finish_log()
         if self.ending and not self.again:
             os._exit(0)
+        if not self.again:
+            os.environ[STANDING] = msgspec.json.encode(self.standing()).decode()
         os.execv(sys.executable, sys.orig_argv)
