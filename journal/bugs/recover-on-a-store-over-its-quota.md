@@ -31,4 +31,4 @@ Each server's probe, one in 4 s, now goes through etcd's log.
 One that tripped in the 4 s before a `recover` still stopped the cell. A serving primary now probes again when it is asked, and does nothing if that fails. The command repeats its call anyway. That costs it one round trip to the store.
 `tests/sim/test_recover_over_quota.py` shows it.
 
-A store that fails between that probe and the claim, a few round trips later, still stops the cell, as it would in any failover. Closing that needs a primary that serves while it takes a census, which I did not build.
+A store that fails between that probe and the claim, a few round trips later, still stops the cell, as it would in any failover. Closing that needs a primary that serves while it takes a census, which I did not build. That file's second test is expected to fail.

@@ -1,5 +1,6 @@
 """`recover` stops no cell that is being served because the store has only just begun to refuse writes."""
 
+import pytest
 from simulated import doubts, flowing, running
 
 from draftcell.lab.sim.records import RecordClient
@@ -11,12 +12,17 @@ def go_on_without(sim, gone):
         recover(sim.machines[name].node, 0, [gone])
 
 
-def test_a_primary_tries_the_store_again_before_it_steps_down(monkeypatch):
+@pytest.fixture
+def sim():
     sim = running(servers=4)
     sim.faults.inject("kill", sim.machines["s1"])
     sim.faults.inject("power_cut")()
     doubts(sim, "s1")
     sim.run_for(8)
+    return sim
+
+
+def test_a_primary_tries_the_store_again_before_it_steps_down(sim, monkeypatch):
     with monkeypatch.context() as quota:
         quota.setattr(RecordClient, "probe", lambda client, done: done("it is over its quota"))
         quota.setattr(RecordClient, "swap", lambda client, *swap: sim.world.after(0.01, lambda: swap[-1]("quota")))
@@ -26,3 +32,11 @@ def test_a_primary_tries_the_store_again_before_it_steps_down(monkeypatch):
     sim.run_for(8)
     go_on_without(sim, "s1")
     sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 5, "the doubt to end")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recover-on-a-store-over-its-quota.md")
+def test_a_quota_that_trips_just_after_that_try_stops_nothing_either(sim, monkeypatch):
+    monkeypatch.setattr(RecordClient, "swap", lambda client, *swap: sim.world.after(0.01, lambda: swap[-1]("quota")))
+    go_on_without(sim, "s1")
+    sim.run_for(2)
+    assert len(flowing(sim)) == 6
