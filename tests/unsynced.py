@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 from real_fleet import until
+from tools import need
 
 AT_FDCWD = -100
 SECTOR_BYTES = 512
@@ -19,7 +20,7 @@ class Platter:
     def __init__(self, folder, prefix):
         folder.mkdir()
         library = folder / "unsynced.so"
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_suffix(".c")], check=True)
+        subprocess.run([need("cc"), "-shared", "-fPIC", "-o", library, Path(__file__).with_suffix(".c")], check=True)
         self.environment = {"LD_PRELOAD": library, "UNSYNCED_PLATTER": folder, "UNSYNCED_PREFIX": prefix}
         self._folder, self._library = folder, ctypes.CDLL(library)
 
