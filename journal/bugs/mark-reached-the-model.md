@@ -22,6 +22,8 @@ A notice may not contain a mark, since a later turn that quotes the filled text 
 
 The first fix sought marks in the joined text, and moved any cut that fell inside one. But a phone quotes its earlier blocks by number, as it cut them. A quote of the first half would have brought the whole notice, followed by the rest of the mark. A refusal has no such case.
 
+A tester of this fix found that a request with marks of two other cells always got `unknown_notice`, since the cell fetched only one. It now fetches each.
+
 ## What it cost
 
 A chat in which a rider types U+FDD2 and 24 hex digits is refused, where it was passed on. From a phone of 0.5.0 it is filled in with a notice, which any rider may read. Each request's text is searched once more, which was not timed.

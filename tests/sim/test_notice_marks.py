@@ -1,11 +1,11 @@
 """A notice's mark never reaches the model, and each use of it keeps the notice."""
 
 from msgspec.structs import replace
-from sim.test_notices import CLOSED, OPEN, SYSTEM, App, publish, quiet
-from simulated import target
+from sim.test_notices import CACHED, CLOSED, OPEN, SYSTEM, App, publish, quiet
+from simulated import fleet, target
 
 from draftcell.protocol.marks import MAX_MARKS
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import NOTICE_MARK, Request
 
 
 def request_of(blocks):
@@ -61,3 +61,10 @@ def test_a_replaced_notice_stays_while_a_chat_quotes_it():
         assert answer(app, [mark, f"{turn}?"])
         sim.run_for(5)
     assert answer(App(sim, "other"), [mark, "?"]) == target(request_of([f"{CLOSED}?"]))
+
+
+def test_a_request_may_mark_the_notices_of_two_other_cells():
+    sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(3)))
+    versions = [publish(sim, text, cell=cell).version + f"{cell:08x}" for cell, text in [(1, CLOSED), (2, OPEN)]]
+    marks = [NOTICE_MARK + version for version in versions]
+    assert answer(App(sim), [*marks, "?"]) == target(request_of([f"{CLOSED}{OPEN}?"]))

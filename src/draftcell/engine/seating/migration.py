@@ -40,6 +40,7 @@ class Migration:
     resume: Resume
     ask: Ask | None = None  # if what is fetched is the notice that this request marks
     anew: Callable[[float], None] | None = None  # begins the session, if its phone has sent the whole request
+    fetched: tuple[bytes, ...] = ()  # the notices that have been asked for, with this one
     cell: int = 0  # that is being asked
     after: Departure | None = None  # which led there
     behind: int = 0  # the cell whose copy has that departure

@@ -184,7 +184,7 @@ class SessionManager:
         for migration in self.migrations.overdue(now):
             connection, resume = migration.connection, migration.resume
             if migration.ask:
-                self._ask(connection, migration.ask, now, fetched=True)
+                self._ask(connection, migration.ask, now, fetched=migration.fetched)
             else:
                 self._doubt.hold(connection.phone, resume, now)
                 self._refuse(connection, resume.ticket, (0, f"cell {migration.cell} has not answered yet"), now)
@@ -294,7 +294,7 @@ class SessionManager:
         if migration.ask:
             if answer.piece and answer.piece.head:
                 self.board.brought(answer.piece.head.request.prompt)
-            self._unread[connection] = partial(self._ask, connection, migration.ask, fetched=True)
+            self._unread[connection] = partial(self._ask, connection, migration.ask, fetched=migration.fetched)
             return
         if answer.doubted:
             self._hold(connection, resume, now)
@@ -436,13 +436,13 @@ class SessionManager:
         elif not self.migrations.fetch(Migration(connection, message), now):
             self._resume(connection, message, now, gone_there=moved)
 
-    def _ask(self, connection: PhoneConnection, ask: Ask, now: float, fetched: bool = False) -> None:
+    def _ask(self, connection: PhoneConnection, ask: Ask, now: float, fetched: tuple[bytes, ...] = ()) -> None:
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
-            if isinstance(error, UnknownNoticeError) and not fetched:
+            if isinstance(error, UnknownNoticeError) and error.name not in fetched:
                 wanted = Resume(ask.ticket, error.name, 0, from_cell=error.cell)
-                if self.migrations.fetch(Migration(connection, wanted, ask), now):
+                if self.migrations.fetch(Migration(connection, wanted, ask, fetched=(*fetched, error.name)), now):
                     return
             self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
