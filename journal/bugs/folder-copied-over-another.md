@@ -18,7 +18,8 @@ A start deleted, unread, whatever its last manifest did not list, and any old re
 
 A manifest now names a *life*, drawn when the cell's folder was empty. A conversion keeps a file named `converting` until its old files are gone. A start that finds two lives, or old files with no such mark, changes nothing and says which files belong together.
 
-An earlier backup of the same folder is still deleted, since the folder has all that it had. Folders of 0.5.0 all have one life, so two of those are not told apart.
+I first supposed that two sets of files with one life were a folder and its past. A tester of the fix started servers on old snapshots, copied the up-to-date folders over them, and lost 29 replies of 29.
+So a manifest also names its process, and how far it has the writes of the 16 before. A log beyond that is another folder's too. Files that only 0.5.0 has written are still not told apart.
 
 ## An option that lost
 

@@ -18,7 +18,7 @@ It counts as damage, so the file is written again from the store. An error that 
 
 ## A fault in that fix
 
-A tester showed that one passing read error now emptied `erasures`. With the store and the other disks restored, an erased reply was served again. The unreadable file is now renamed, and every later start tries it.
+A tester showed that one passing read error now emptied `erasures`. With the store and the other disks restored, an erased reply was served again. The unreadable file is now renamed, and every later start tries it. The same tester found that `entries.sqlite`, which only shuts out older releases, had been missed.
 
 ## What it cost
 

@@ -11,6 +11,7 @@ from real_fleet import first_tokens, real_fleet, until
 from draftcell.client import Request
 from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.erasure_file import ErasureLog
+from draftcell.disk.layout import shut_out_older_releases
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.lineage import read_stamp
 
@@ -23,6 +24,8 @@ def test_a_small_file_that_cannot_be_read_counts_as_damaged(tmp_path, monkeypatc
         (tmp_path / name).write_bytes(b"x")
     monkeypatch.setattr("pathlib.Path.read_bytes", unreadable)
     assert (ErasureLog(tmp_path).load_erasures(), read_stamp(tmp_path)) == (b"", None)
+    shut_out_older_releases(tmp_path)
+    assert (tmp_path / "entries.sqlite").exists()
 
 
 @pytest.mark.parametrize("step", ["commit", "sweep"])

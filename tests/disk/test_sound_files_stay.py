@@ -74,3 +74,33 @@ def test_text_comes_back_when_read_errors_end(tmp_path, monkeypatch, kind):
     for _ in range(2):
         assert started(tmp_path)[:2] == (by_id(PIECES, [running, later]), False)
     assert not list(tmp_path.glob("corrupt-*/*"))
+
+
+def test_a_folder_is_refused_over_its_own_backup_only_once_that_has_been_started_on(tmp_path):
+    async def add(path, number):
+        async with opened(path) as (_, copy):
+            take(copy, piece(number))
+            copy.erase([])  # which begins a new log
+
+    fill(path := tmp_path / "data", PIECES)
+    backup = shutil.copytree(path, tmp_path / "backup")
+    asyncio.run(add(path, 40))
+    overlaid = shutil.copytree(backup, shutil.copytree(path, tmp_path / "overlaid"), dirs_exist_ok=True)
+    assert piece(40).session in started(overlaid)[0]
+    for number in 41, 42, 43:
+        asyncio.run(add(backup, number))
+    assert_refused_and_unchanged(shutil.copytree(path, backup, dirs_exist_ok=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-unread-files.md")
+def test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet(tmp_path, monkeypatch):
+    async def erase():
+        async with opened(tmp_path) as (folder, copy):
+            await synced(copy)
+            await swept(folder, older_than_s=0)
+
+    fill(tmp_path, PIECES)
+    fail_reads(monkeypatch, tmp_path, "")
+    asyncio.run(erase())
+    monkeypatch.undo()
+    assert started(tmp_path)[0] == by_id(PIECES)

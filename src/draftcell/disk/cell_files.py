@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from draftcell.disk import frames, index, unread
 from draftcell.disk.aside import set_aside
@@ -41,6 +42,7 @@ FULL_SEGMENT_BYTES = 1 << 30
 CHECKED_AT_START_BYTES = 24 << 20  # the rest is checked while the server runs
 FRAME_COST_BYTES = 1000  # checking one takes as long as checking this much more text
 NO_CHANGE = ArchiveChange([], [], {}, 1)
+STARTS_KEPT = 16
 ANY_LIFE = "?"  # of a folder that has lost every manifest
 
 
@@ -48,6 +50,8 @@ class Manifest(Struct, array_like=True):
     logs: dict[str, int] = {}  # and how long each was before this write
     segments: dict[str, Extent] = {}
     life: str = ""  # drawn when the folder was empty
+    start: str = ""  # drawn by the process that wrote it
+    ends: dict[str, tuple[int, int]] = {}  # by earlier start: the log and place up to which it has those writes
 
 
 class CellFiles:
@@ -58,7 +62,7 @@ class CellFiles:
         self.segments: list[Segment] = []  # replaced, and never changed in place
         self.lost = ""  # what the start found
         self.untidy = False  # the next write must have a manifest, and delete what that leaves out
-        self._life = secrets.token_hex(4)
+        self._origin = Manifest(life=secrets.token_hex(4), start=secrets.token_hex(4))
         self._unread: list[OpenFile] = []  # by the start, and not yet kept
         self._readable: list[Path] = []  # of those that are kept
         self._logs: list[Log] = []
@@ -88,9 +92,13 @@ class CellFiles:
         self.segments = [Segment(OpenFile(path)) for path in paths if SEGMENT.fullmatch(path.stem)]
         read, found = {log: log.read() for log in self._logs}, self._parts()
         lasts = {log: body for log, (bodies, _) in read.items() for body in bodies if body.startswith(MANIFEST)}
-        manifests = [msgspec.msgpack.decode(body[1:], type=Manifest) for body in lasts.values()]
-        manifest = self._latest(manifests) if manifests else Manifest(life=ANY_LIFE if paths else self._life)
-        self._life = manifest.life
+        manifests = {log: msgspec.msgpack.decode(body[1:], type=Manifest) for log, body in lasts.items()}
+        blank = Manifest(life=ANY_LIFE if paths else self._origin.life)
+        manifest = self._latest(manifests, {path.name for path in taken_back}) if manifests else blank
+        ends = manifest.ends.copy()
+        for log, each in manifests.items():
+            ends[each.start] = max(ends.get(each.start, (0, 0)), (log.number, log.end))
+        self._origin = replace(self._origin, life=manifest.life, ends=dict([*ends.items()][-STARTS_KEPT:]))
         sound_logs = self._judge_logs(manifest, {log: at for log, (_, at) in read.items() if at is not None})
         if taken_back:
             manifest, sound_logs = Manifest(), False
@@ -134,7 +142,7 @@ class CellFiles:
         logs = self._logs[-1:] if compaction and compaction.trim else self._logs
         sync_folder(self.path)
         extents = {segment.file.path.name: extent for segment, (_, extent) in kept.items()}
-        manifest = Manifest({log.file.path.name: log.end for log in logs}, extents, self._life)
+        manifest = replace(self._origin, logs={log.file.path.name: log.end for log in logs}, segments=extents)
         self._append(logs[-1].sealed(entries, encode(manifest)))
         before = self._files()
         for segment in self.segments:
@@ -216,12 +224,16 @@ class CellFiles:
             for file in segment.files[1:] * segment.damaged:
                 file.path.unlink(missing_ok=True)
 
-    def _latest(self, manifests: list[Manifest]) -> Manifest:
-        """The logs of two folders have no order, so either one's last manifest would delete the other's text."""
-        if len(lives := {each.life: each for each in manifests if each.life != ANY_LIFE}) > 1:
-            sides = "; the other has ".join(", ".join([*each.logs, *each.segments]) for each in lives.values())
-            raise UserError(f"{self.path} has the files of two data folders, so move one's away. One has {sides}")
-        return manifests[-1]
+    def _latest(self, manifests: dict[Log, Manifest], own: set[str]) -> Manifest:
+        """It will delete the logs that it leaves out, so those must be of its own past."""
+        *_, last = manifests.values()
+        for log, each in manifests.items():
+            past = each.start == last.start or log.file.path.name in own
+            past |= (log.number, log.end) <= last.ends.get(each.start, (0, 0))
+            if len({each.life, last.life} - {ANY_LIFE}) > 1 or not (past or log.file.path.name in last.logs):
+                sides = "; the other has ".join(", ".join([*side.logs, *side.segments]) for side in (each, last))
+                raise UserError(f"{self.path} has the files of two data folders, so move one's away. One has {sides}")
+        return last
 
     def _judge_logs(self, manifest: Manifest, skipped: dict[Log, int]) -> bool:
         """True if no frame is skipped or missing."""

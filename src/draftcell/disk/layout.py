@@ -59,7 +59,7 @@ def shut_out_older_releases(folder: Path) -> None:
     with closing(sqlite3.connect(":memory:")) as db:
         db.executescript(f"PRAGMA page_size = {NOTICE_BYTES}; PRAGMA user_version = {FORMAT}")
         notice = db.serialize()
-    with suppress(FileNotFoundError):
+    with suppress(OSError):
         if (folder / SQLITE).read_bytes() == notice:
             return
     write_durably(folder / SQLITE, notice)
