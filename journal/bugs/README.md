@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are not wholly fixed come first, and are among
-[the known issues](../../docs/known-issues.md). Each of those has a test that is expected to fail, or is merged into a bug that has.
+[the known issues](../../README.md#known-issues). Each of those has a test that is expected to fail, or is merged into a bug that has.
 The reviews and the testers named here were models that had not written the code.
 A file may name code and tests that a later design has replaced. `git log -- "*NAME"` finds such a path.
 
@@ -9,6 +9,27 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | open | the simulator's random faults, and the model of saved state |
+| [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
+| [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | partly fixed | the check of the promises, and a tester of the known limits |
+| [Any erasure deletes the files that a disk cannot read](erasure-takes-unread-files.md) | open | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
+| [A reply expired while its phone was asking for it](expired-while-asking.md) | partly fixed | testers of the core and of moves |
+| [A full disk keeps expired text until it has room](full-disk-keeps-expired-text.md) | open | the author of [the start on a full disk](full-disk-cannot-start.md) |
+| [A change of model in a busy fleet passes the 2 s](late-waits-in-a-change-of-model.md) | open | judging the waits of a test that had counted only refusals, in the simulator |
+| [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
+| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | open | a tester of the network |
+| [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | open | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
+| [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |
+| [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | open | a tester of the promises |
+| [Servers that keep restarting keep a former candidate for too long](restarts-keep-a-former-candidate.md) | open | the simulator, once its folders had a list of candidates as real ones do |
+| [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | open | the simulator's random faults, seed 60003947 |
+| [A resume waits for as long as only the way up to the primary is cut](resume-that-is-not-heard.md) | open | the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too. |
+| [With a real model, a power cut takes 11 s](slow-start-of-a-real-model.md) | open | a tester of the operator's tools |
+| [An upgrade with 100,000 saved replies takes over 5 s](slow-upgrade-of-a-full-archive.md) | open | a tester of the operator's tools |
+| [Some rules of saved state had no test that could fail](tests-that-could-not-fail.md) | partly fixed | a review of the tests |
+| [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | open | a reader of the manual |
+| [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | open | the model of saved state, and `chaos` |
+| [Erasures, closed lines and etcd's history grew without a bound](what-only-grows.md) | partly fixed | the authors of [the set of erasures](../erasure-set.md) and of [lines](../lines-and-ranks.md) |
 | [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | partly fixed | `chaos`, seed 60006102 |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
@@ -18,7 +39,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | partly fixed | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
-| [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | partly fixed | [simulating `overload-staff`](../staff.md) |
+| [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | open | [simulating `overload-staff`](../staff.md) |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
@@ -36,9 +57,95 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
 | [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | partly fixed | [the last check of the promises](../promise-checks.md) |
-| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | [merged](starved-servers-in-a-metro.md) | measuring what the fixes cost |
-| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | [merged](starved-servers-in-a-metro.md) | running `full-heirs` on real processes |
-| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | [merged](starved-servers-in-a-metro.md) | the review of 0.3.0 |
+| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | merged | measuring what the fixes cost |
+| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
+| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
+| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | partly fixed | the second tester of the operator's tools |
+| [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
+| [A gateway dials the addresses of its start for ever](addresses-of-the-start.md) | fixed | a tester of the clients |
+| [`apply` marked a file that it had not applied, or an edition that nothing had](apply-marks-the-wrong-file.md) | fixed | a tester of the operator's tools |
+| [An ask that had to wait could start after its token had expired](ask-outlives-its-token.md) | fixed | a reader of the code |
+| [A backup that was copied over a running server's folder kept erased text](backup-kept-erased-text.md) | fixed | a tester of the operator's tools |
+| [A busy etcd caused logins, and a deleted list of candidates stayed deleted](busy-etcd-and-a-deleted-list.md) | fixed | a reader of the code |
+| [Servers that all lacked a file handed their cell round without end](cell-passed-round-for-a-missing-file.md) | fixed | a tester of [the rule on editions](../serving-on-the-latest-denials.md) |
+| [A cell waits for servers that were retired](census-waits-for-retired-servers.md) | fixed | a tester of the network |
+| [A home that was upgraded without the old model stranded its cell's replies](converted-copy-had-no-engine.md) | fixed | a tester of the operator's tools |
+| [A hub exited after its worker had found damage three times](damage-ends-a-hub.md) | fixed | a tester of the operator's tools |
+| [A disk's thread could die without stopping its server](disk-thread-died-unseen.md) | fixed | a reading of the code |
+| [With `FORCE_COLOR` set, `chat` writes drafts to a pipe](drafts-in-a-pipe.md) | fixed | a tester of the clients |
+| [Damage ended a drain, and a drain could be undone on a server that was stopping](drains-that-ended-wrongly.md) | fixed | a tester of the operator's tools |
+| [The example assistant gave a train's time under a notice that there were none](example-ignored-a-disruption.md) | fixed | a tester who followed the README |
+| [The example page stalls, cancels a question, or fails every one](example-page-stalls.md) | fixed | a tester of the clients |
+| [Requests that a plug-in failed on leaked a hub's cache](failed-requests-leak-a-hubs-cache.md) | fixed | a tester of hubs |
+| [A start deleted a folder that had been copied over another](folder-copied-over-another.md) | fixed | a tester of the operator's tools |
+| [Restored disks expired the replies of the one server that knew a longer retention](forgotten-retention.md) | fixed | a tester of the known limits |
+| [A chat that had had a tool call was held to a grammar that nobody asked for](hidden-grammar.md) | fixed | a tester of the clients |
+| [On hubs, `erase` missed a server that its file lacked](hub-hid-its-edition-from-erase.md) | fixed | a tester of [the fix to `erase`](stray-etcd-member.md) |
+| [A hub refused every edit while the identity provider was down](hub-keeps-its-first-provider.md) | fixed | a tester of access |
+| [JavaScript changes a call's numbers, and a notice's first character](javascript-respells-text.md) | fixed | a reader of the code, and a tester of the clients |
+| [The judge of `chaos` excused harm that a design could avoid](judge-excused-too-much.md) | fixed | a review of the checkers |
+| [A late erasure spared a gateway's copy of the erased chat](late-erasure-spared-recalled-text.md) | fixed | a tester of [the fix that spares later replies](erasure-takes-later-replies.md) |
+| [A gateway dropped its stored responses if its token was renewed late](late-token-lost-responses.md) | fixed | a tester of the clients |
+| [One request with a list in it breaks a Python client for good](list-of-stop-strings.md) | fixed | a tester of the clients |
+| [The live page hides an outage, and misleads about other cells](live-page-in-an-outage.md) | fixed | testers of the operator's tools |
+| [A notice's placeholder reached the model](mark-reached-the-model.md) | fixed | testers of the clients and of the core |
+| [Some broken promises and lasting troubles raised no alert, or too mild a one](missing-alerts.md) | fixed | a comparison of the manual's pages |
+| [A server that lacked a new provider's keys held every request](missing-keys-held-every-request.md) | fixed | a tester of [the rule on editions](../serving-on-the-latest-denials.md) |
+| [JavaScript's `move` fails while one server is down](move-asks-only-one-server.md) | fixed | a tester of the clients |
+| [A move never ended if only its answer needed a detour](move-never-ended-by-a-detour.md) | fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
+| [A deeply nested notice stopped every server that led its cell](nested-notice-stopped-servers.md) | fixed | a tester of the guards |
+| [Replacement servers found a new fleet, and shut out the last copy](new-fleet-shuts-out-the-last-copy.md) | fixed | a tester of the operator's tools |
+| [A hub's new worker gave the model of a withdrawn pilot](new-worker-forgets-a-pilot.md) | fixed | a tester of hubs |
+| [A hub's new worker used files that a reload had refused](new-worker-reads-refused-files.md) | fixed | a tester of the guards |
+| [A long reply was admitted although no other server had room for it](no-room-for-a-long-reply.md) | fixed | a tester of failovers |
+| [After a tunnel, a phone calls a replaced notice current](old-notice-after-a-tunnel.md) | fixed | a tester of the clients |
+| [A standby that missed an edit gives phones the old system prompt](old-prefixes-from-a-standby.md) | fixed | a tester of the clients |
+| [An old snapshot makes a cell wait for retired servers](old-snapshot-lists-retired-servers.md) | fixed | a tester of the operator's tools |
+| [After a move to a pilot's station, JavaScript keeps the old chat template](old-template-after-a-move.md) | fixed | a tester of the clients |
+| [An older copy passed for a move that had never landed](older-copy-passed-for-a-move.md) | fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
+| [One sick etcd member of three made a failover take 10 s](one-sick-etcd-member.md) | fixed | a tester of the record store |
+| [The unit and the container listened only on IPv4](only-ipv4.md) | fixed | a reading of `deploy/` |
+| [A passing read error made a server destroy its sound copy](passing-read-error-destroyed-text.md) | fixed | a tester of the operator's tools |
+| [Servers that were paused during `switch-model` kept the old model](paused-servers-keep-the-old-model.md) | fixed | a tester of the operator's tools |
+| [Asking again at another station starts the reply over](phone-forgets-a-replys-cell.md) | fixed | a tester of moves |
+| [The gateway gave a pilot's model the usual model's chat template](pilot-got-the-usual-template.md) | fixed | a tester of the clients |
+| [A request in the gateway's queue put an erased chat back on every disk](queued-request-brought-back-erased-text.md) | fixed | a tester of the clients |
+| [`recover --without` gave up a running server that refused the operator's token](refusing-server-was-given-up.md) | fixed | a tester of the operator's tools |
+| [Before the first `apply`, a reload or a start deleted sessions unasked](reload-deletes-unasked.md) | fixed | a tester of the operator's tools |
+| [`reload` exited with 0 although a withdrawn key still worked](reload-hides-a-failed-fetch.md) | fixed | a tester of access |
+| [Taking a station out of the file kept every restarted server from starting](removed-station-stopped-every-start.md) | fixed | a tester of [the guard on deleting edits](reload-deletes-unasked.md) |
+| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | fixed | a tester of the core |
+| [A restart of every server restarted one, and exited with 0](restart-of-all-skipped-servers.md) | fixed | a tester of the operator's tools |
+| [After an old Ctrl-C, `restart` restarted nobody and exited with 0](restart-went-on-with-an-old-run.md) | fixed | a tester of the operator's tools |
+| [Restarts kept a removed cell's text](restarts-kept-a-removed-cell.md) | fixed | a tester of the operator's tools |
+| [A server that had been away served a revoked name](returning-server-serves-a-revoked-name.md) | fixed | a tester of the operator's tools |
+| [A provider that reused its `kid` had good tokens denied](reused-key-name.md) | fixed | a tester of access |
+| [A revoked name got in through a relay, or from the lobby](revoked-name-through-a-relay-or-the-lobby.md) | fixed | a tester of access |
+| [A rotation left large settings sealed under the removed secret](rotation-leaves-the-old-seal.md) | fixed | a tester of the operator's tools |
+| [JavaScript's `resume` asks anew](saved-reply-asked-anew.md) | fixed | a tester of the clients |
+| [A site goes dark when one machine is drained and the other is lost](site-dark-with-one-machine-drained.md) | fixed | a tester of the network |
+| [A slow phone's download lost its end](slow-download-lost-its-end.md) | fixed | a tester of [the limits on strangers](unread-answers.md) |
+| [A verifier that was slow from its start recovered a cell and kept it](slow-verifier-keeps-a-recovered-cell.md) | fixed | `chaos`, in seeds 60005581 and 60005871 |
+| [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
+| [A server whose syncs hung said that it had stopped, and ran on](stalled-disk-kept-a-server-running.md) | fixed | a tester of the operator's tools |
+| [`status` exited with 0 while a replaced disk held nothing](status-passed-an-empty-disk.md) | fixed | a tester of the operator's tools |
+| [Commands wrote to an empty etcd at a member's address, and servers would not start beside it](stray-etcd-member.md) | fixed | a tester of the operator's tools |
+| [A write could count as synced without one session's tokens](tokens-left-out-of-a-write.md) | fixed | a reader of the code |
+| [Torn writes keep a cut-off site dark](torn-writes-keep-a-site-dark.md) | fixed | a tester of the disks |
+| [Rules that only one of the two clients had](two-clients-that-drifted.md) | fixed | reading the two clients side by side, module by module |
+| [Two drains at once both said that their server was safe to stop](two-drains-both-safe.md) | fixed | a tester of the operator's tools |
+| [A server that missed a change of model could no longer start](unchecked-edition-stops-a-start.md) | fixed | a tester of the operator's tools |
+| [A caller with no token could fill a server's memory, or stay for ever](unread-answers.md) | fixed | a tester of the guards |
+| [One unreadable small file kept a server from starting](unreadable-small-file.md) | fixed | a tester of the operator's tools |
+| [`up --cells 4 --phones 40` ended in a traceback](up-with-more-cells-than-servers.md) | fixed | a tester who followed the README |
+| [`upgrade --without` gave up a disk without seeing that its cells were served](upgrade-gave-up-disks-unseen.md) | fixed | a reading of the manual |
+| [A request that was under way could use a session that was about to be dropped](used-just-before-expiry.md) | fixed | a review of the code |
+| [Workers ignored an engine's limit on sequences](workers-ignore-sequences.md) | fixed | a tester of hubs |
+| [Workers never read a standby's prompts ahead](workers-never-read-ahead.md) | fixed | a tester of hubs |
+| [A corpus stopped every hub whose plug-in cannot encode](workers-offer-a-missing-encode.md) | fixed | a tester of hubs |
+| [Workers had admin ports in plain HTTP](workers-plain-ports.md) | fixed | a tester of access |
+| [A hub's workers stopped one by one](workers-stop-one-by-one.md) | fixed | a tester of hubs |
 | [A move that was given up goes on stopping the reply](held-move-stops-the-reply.md) | fixed | [the twelfth check of the promises](../promise-checks.md) |
 | [A cell waits if its primary is lost and no standby reaches the record store](standbys-that-cannot-reach-the-store.md) | fixed | [a second attack on the newest rules](../independent-check.md#a-second-attack-on-the-newest-rules) |
 | [A batch ran with a trial batch's text still in the cache](batch-behind-a-trial-batch.md) | fixed | [random fleets](../quiet-pools.md#fresh-fleets) |
@@ -71,7 +178,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A starved server that was sent no writes stopped acks, and kept expired text](starved-server-is-left-unfed.md) | fixed | a review of shedding |
 | [Erasures hit the wrong sessions when two copies had counted the same seconds](erasures-in-the-wrong-seconds.md) | fixed | the tester of expiry |
 | [A standby of 0.3.0 took a line's new clock before its sessions](half-a-move-on-an-old-standby.md) | fixed | the tester of expiry, in the fix of [carry-stalls-the-cell](carry-stalls-the-cell.md) |
-| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed | the fourth testers of the core and of the operator's tools |
 | [A returning server of 0.3.0 expired every fresh reply](an-old-release-returns.md) | fixed | reading the code, in the fix of [half-a-move-on-an-old-standby](half-a-move-on-an-old-standby.md) |
 | [A failover during an upgrade waits for the standby's check of saved text](checks-slow-a-failover-in-an-upgrade.md) | fixed | the tester of the engines' fixes |
 | [An upgrade stopped a cell that 0.3.0 had recovered without a dead server](upgrade-after-a-guess.md) | fixed | the second tester of the operator's tools |
@@ -180,7 +286,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A JavaScript phone got the reply to a text with a mark that it had not sent](prefix-with-a-byte-order-mark.md) | fixed | the tester of the clients |
 | [An admitted prompt never got a token](prompt-that-fits-no-batch.md) | fixed | the review of 0.3.0 |
 | [Looking for quotations in one long chat froze the gateway](quoting-freezes-the-gateway.md) | fixed | the tester of the clients |
-| [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | fixed | the second tester of the operator's tools |
 | [`recover --without` resumed an old epoch, and the server's return then replaced tokens](recover-resumed-an-old-epoch.md) | fixed | the tester of the failover rules |
 | [Each recovery took a second from every session's retention](recoveries-age-sessions.md) | fixed | `chaos`, seed 3200080 at af5352b |
 | [A server that could not serve blocked those that could](recovery-led-by-a-server-that-cannot-serve.md) | fixed | the review of 0.3.0; the last case by the stricter `chaos` |
@@ -243,5 +348,4 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [`drain --erase` could delete the last copy of a removed cell](drain-erased-a-removed-cell.md) | fixed | `chaos` |
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
-| [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | fixed | killing a hub on real processes |
 | [A phone with no drafter lost its request if it moved before admission](notice-is-unknown-after-a-move.md) | fixed | [designing notices](../notices.md#phones-fetch-it) |
