@@ -13,7 +13,7 @@ const DOUBLE_TAP_MS = 500;
 
 const $ = (id) => document.getElementById(id);
 
-/** The tab keeps its `setup`, the `known` servers, the `messages`, and the reply that is `running`, for a reload. */
+/** Kept for a reload: the `setup`, the station `found`, the `known` servers, the `messages` and the `running` reply. */
 const tab = JSON.parse(sessionStorage.getItem("trip-help")) ?? { setup: null, messages: [], running: null };
 const keep = (changes) => sessionStorage.setItem("trip-help", JSON.stringify(Object.assign(tab, changes)));
 let client;
@@ -110,17 +110,18 @@ async function start(setup) {
   try {
     client = await connect({
       ...setup,
+      station: setup.station || tab.found?.[setup.url],
       knownServers: tab.known?.[setup.url],
       drafter: { model: "model", none: null }[setup.drafter],
     });
   } catch (error) {
     say(`Failed: ${error.message}`);
     if (tab.running && error.code === "unavailable") setTimeout(start, 2000, setup);
-    else keep({ setup: null });
+    else keep({ setup: null, found: null });
   }
   showAll();
   if (!client) return;
-  keep({ known: { [setup.url]: client.knownServers } });
+  keep({ known: { [setup.url]: client.knownServers }, found: setup.station ? null : { [setup.url]: client.station } });
   $("station").textContent = client.station;
   say("");
   client.prepare({ messages: [{ role: "system", content: SYSTEM }], ...LOOK_UP });

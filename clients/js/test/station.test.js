@@ -112,3 +112,10 @@ test("a client whose servers all have new addresses finds its station again", { 
   await client.prefixes();
   assert.equal(client.primary, "ws://new");
 });
+
+test("known servers are asked only for a station by name, since each has another as its own", async (t) => {
+  const { faults, servers, rider } = fleet(t);
+  faults["ws://a"] = "it is down";
+  assert.equal((await rider({ knownServers: servers })).station, "usual");
+  await assert.rejects(rider({ station: "", knownServers: servers, patienceMs: 900 }), /a: it is down/);
+});

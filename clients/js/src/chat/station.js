@@ -59,7 +59,7 @@ export class Station {
   #better; // servers that run the station's model, if the one that answered does not
   #patienceMs;
 
-  /** Any server can answer for the whole fleet, so the phone's `servers` are asked too. */
+  /** Any of the phone's `servers` can answer for a station by name. With no name, each would give its own. */
   static async find(options, { servers = [], aloneMs = 0 } = {}) {
     const { station, token, patienceMs } = options;
     demand(
@@ -69,7 +69,7 @@ export class Station {
     demand(isText(station) && [...station].length <= 100, "station must be a name of up to 100 characters");
     if (typeof token !== "function") checkToken(token, "token");
     const given = `${options.url}`.replace(/^http/, "ws");
-    const urls = [...new Set([given, ...noWeaker(servers, [given])])];
+    const urls = [...new Set([given, ...noWeaker(station ? servers : [], [given])])];
     const until = performance.now() + patienceMs;
     for (let tryMs = Math.max(FIRST_TRY_MS, TRIES_AT_ONCE * aloneMs); ;) {
       options.signal?.throwIfAborted();
@@ -78,7 +78,7 @@ export class Station {
       if (answer) {
         const first = new Station(given, answer, patienceMs);
         for (let left = first.#better; left.length > 0;) {
-          const other = (await askInTurn(left, options, tryMs)).find(({ data }) => data);
+          const other = (await askInTurn(left, { ...options, station: first.name }, tryMs)).find(({ data }) => data);
           const found = other && new Station(given, other, patienceMs);
           if (found?.#better.length === 0) return found;
           left = other ? left.filter((url) => url !== other.url) : [];
