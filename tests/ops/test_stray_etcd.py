@@ -34,6 +34,14 @@ def test_which_cluster_three_endpoints_mean(answers, stamped, cluster):
     assert meant(answers, 3, stamped) == cluster
 
 
+@pytest.mark.parametrize(
+    ("clusters", "cluster"), [("ours", "ours"), ("copy", ""), ("copy ours ours", "ours"), ("copy copy", "copy")]
+)
+def test_a_copy_of_the_keys_does_not_speak_for_a_silent_majority(clusters, cluster):
+    lineage = b'{"fleet": "f", "model": "", "cluster": "ours by draftcell 0.5.0"}'
+    assert meant([Identity(each, lineage) for each in clusters.split()], 3, "") == cluster
+
+
 @pytest.mark.cluster
 def test_servers_and_commands_pass_the_stray_over(tmp_path):
     async def run():

@@ -36,14 +36,23 @@ async def identify(store: Store, patient: bool, stamped: str = "") -> tuple[Iden
 
 
 def meant(answers: list[Identity], endpoints: int, stamped: str) -> str:
-    """The cluster that counts, if any. An empty one never outvotes another, nor speaks for a silent majority."""
+    """The cluster that counts, if any. An empty one never outvotes another, nor speaks for a silent majority.
+
+    Nor does a copy speak for one, such as a member that was restored alone from a snapshot.
+    """
     votes, used = Counter(each.cluster for each in answers), {each.cluster for each in answers if each.lineage}
     for cluster, count in votes.items():
-        if cluster in used and (2 * count > endpoints or len(votes) == 1):
+        if cluster in used and (2 * count > endpoints or (len(votes) == 1 and any(map(_is_original, answers)))):
             return cluster
         if len(votes) == 1 and 2 * count >= endpoints:
             return cluster
     return stamped if stamped in votes else ""
+
+
+def _is_original(found: Identity) -> bool:
+    """It holds a fleet, whose lineage names no other cluster."""
+    lineage = decoded(found.lineage, Lineage)
+    return lineage.store == found.cluster if lineage else bool(found.lineage)
 
 
 def describe(found: Identity) -> str:
@@ -118,11 +127,11 @@ class CheckedStore(Store):
     async def _identify(self) -> Identity:
         try:
             found, most_answer = await identify(self._store, patient=False)
-            if not (found.lineage or most_answer):
+            if not (_is_original(found) or most_answer):
                 found, most_answer = await identify(self._store, patient=True)
         except UserError as error:
             raise StoreError(str(error)) from None
-        if not (found.lineage or most_answer):
+        if not (_is_original(found) or most_answer):
             raise StoreError(f"too few endpoints answer to show that {describe(found)}, is the right one")
         self._known = found
         return found
