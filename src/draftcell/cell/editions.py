@@ -1,4 +1,4 @@
-"""Editions between servers. A link begins with the number of the sender's, and then carries each new one.
+"""Editions between servers. A link begins with the id of the sender's, and then carries each new one.
 
 So whatever a server says after it has taken an edition comes behind the news of it. One that was away cannot get a
 write confirmed, or be handed a cell, without learning that it has missed something.
@@ -18,20 +18,24 @@ class EditionLinks:
     """Stands between `Peers` and its receiver, and owns the list of servers that have later editions."""
 
     def __init__(self, peers: Peers) -> None:
-        self.number = 0
+        self.number, self._id = 0, ""
         self.on_news: Callable[[], object] = bool
+        self.on_rival: Callable[[str], object] = bool  # that server has another edition of the same number
         self._peers = peers
+        self._ids: dict[str, str] = {}  # by server
         self._ahead: dict[str, tuple[int, float]] = {}  # by server: its edition's number, and when it was last heard
         self._deliver, peers.receive = peers.receive, self._receive
         opening = peers.opening
-        peers.opening = lambda: [EditionNews(0, self.number), *opening()] if self.number else opening()
+        peers.opening = lambda: [EditionNews(0, self._id), *opening()] if self.number else opening()
 
     def announce(self, edition: str) -> None:
         if self.number != (number := edition_number(edition)):
-            self.number = number
+            self.number, self._id = number, edition
             self._ahead = {name: theirs for name, theirs in self._ahead.items() if theirs[0] > number}
             for process in list(self._peers.outbound):
-                self._peers.send_to(process, EditionNews(0, number), one_off=True)
+                self._peers.send_to(process, EditionNews(0, edition), one_off=True)
+            for name in self._ids:
+                self._compare(name)
 
     def ahead_of(self, number: int) -> list[str]:
         """The servers in touch that have a later edition than that, the latest first."""
@@ -41,11 +45,17 @@ class EditionLinks:
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         if type(message) is EditionNews:
-            self._hear(sender.name, message.number)
+            self._ids[sender.name] = message.edition
+            self._compare(sender.name)
+            self._hear(sender.name, edition_number(message.edition))
             return
         if sender.name in self._ahead:
             self._hear(sender.name, self._ahead[sender.name][0])
         self._deliver(sender, message)
+
+    def _compare(self, name: str) -> None:
+        if (theirs := self._ids[name]) != self._id and edition_number(theirs) == self.number:
+            self.on_rival(name)
 
     def _hear(self, name: str, number: int) -> None:
         self._ahead.pop(name, None)

@@ -50,8 +50,10 @@ def status(
     else:
         _show(seen)
     awaited = {each.name for each in seen.servers if not each.up or (each.catching_up and not each.draining)}
-    latest = max(map(edition_number, [settings.edition, *(each.edition for each in seen.servers)]))
-    awaited = (awaited | {each.name for each in seen.servers if edition_number(each.edition) < latest}) - excused
+    editions = {settings.edition, *(each.edition for each in seen.servers)}
+    latest = max(map(edition_number, editions))
+    newest = {each for each in editions if edition_number(each) == latest}  # several, if made apart
+    awaited = (awaited | {each.name for each in seen.servers if newest != {each.edition}}) - excused
     willing = {each.name for each in seen.servers if each.up and not each.draining} - excused
     short = any(
         lacks_copy(settings, cell, view, willing) for cell, view in zip(settings.cells, seen.cells, strict=True)
