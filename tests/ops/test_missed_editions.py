@@ -191,3 +191,67 @@ def test_the_list_of_candidates_is_written_again_with_the_rest_of_a_deleted_fold
     with real_fleet(tmp_path, "ab"):
         (tmp_path / "b").rename(tmp_path / "gone")
         until((tmp_path / "b" / "candidates.json").exists)
+
+
+@with_and_without_workers
+def test_with_the_store_down_a_revocation_counts_only_once_it_is_on_disk(tmp_path, workers):
+    with real_fleet(tmp_path, "ab", workers=workers) as fleet:
+        assert apply(fleet).returncode == 0
+        (kept := tmp_path / "a" / "settings.json.gz").unlink()
+        kept.mkdir()  # so that it cannot be written
+        with store_down(fleet):
+            done = apply(fleet, revoked=("rider",))
+            assert done.returncode == 1 and "on a: cannot write" in done.stderr
+            kept.rmdir()
+            assert apply(fleet).returncode == 0
+
+
+@with_and_without_workers
+def test_with_the_store_down_a_long_list_of_names_can_be_revoked(tmp_path, workers):
+    with real_fleet(tmp_path, "ab", workers=workers) as fleet:
+        assert apply(fleet).returncode == 0
+        with store_down(fleet):
+            assert apply(fleet, revoked=("rider", *(f"{n:036}" for n in range(28_000)))).returncode == 0
+            assert answer(fleet, "a") == REVOKED
+
+
+def test_a_name_can_be_revoked_before_a_new_store_is_adopted(tmp_path):
+    with real_fleet(tmp_path, "ab") as fleet:
+        assert apply(fleet).returncode == 0
+        desk = tmp_path / "desk.toml"
+        desk.write_text(desk.read_text().replace("records.sqlite", "new.sqlite"))
+        assert apply(fleet, revoked=("rider",)).returncode == 0
+        assert answer(fleet, "a") == REVOKED
+
+
+@pytest.fixture
+def rivals(tmp_path, edits):
+    """The home has had that many edits. Its standbys, which know nothing of them, have revoked the rider."""
+    with real_fleet(tmp_path) as fleet:
+        assert apply(fleet).returncode == 0
+        first = (desk := tmp_path / "desk.toml").read_text()
+        fleet.kill("b"), fleet.kill("c")
+        for number in range(edits):
+            assert apply(fleet, revoked=(f"thief{number}",)).returncode == 3
+        fleet.kill("a")
+        with store_down(fleet):
+            fleet.start("b"), fleet.start("c")
+            fleet.opened()
+            desk.write_text(first)
+            assert apply(fleet, revoked=("rider",)).returncode == 3
+        fleet.start("a")
+        until(lambda: fleet.cell("a").get("serving"))
+        yield fleet
+
+
+@pytest.mark.parametrize("edits", [1])
+def test_status_does_not_pass_two_editions_of_one_number(rivals):
+    rivals.settled("a")
+    assert rivals.run("status").returncode == 3
+
+
+@pytest.mark.parametrize(
+    "edits", [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="unheard-rival-edition.md"))]
+)
+def test_a_returning_home_obeys_the_denials_of_its_standbys_rival_edition(rivals):
+    assert answer(rivals, "a") == REVOKED

@@ -85,17 +85,27 @@ async def apply_file(
             raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
         if check:
             return 0
+        # Servers take nothing from a new store until it is adopted.
+        direct = bool(down or (only_names and answering(answers) and not await store.read(LINEAGE)))
         if not (down or shelf.holds(found, edition) or await shelf.write(found, edition)):
             raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
     told = [server for name, server in servers.items() if name in answering(answers) or fleet.server(name)]
     if down:
         print("the record store does not answer, and gets the edition once it does")
-        answers = await reload_all(fleet, told, msgspec.json.encode(edition))
+    if direct:
+        answers = await _give(fleet, told, edition)
     # A file that named an edition which nothing has could not be applied again.
     kept = not down or any(status.edition == edition.id for status in answering(answers).values())
     if kept and (trouble := file.note_base(edition.id)):
         print(trouble, file=sys.stderr)
-    return _report(fleet, edition, answers if down else await reload_all(fleet, told))
+    return _report(fleet, edition, answers if direct else await reload_all(fleet, told))
+
+
+async def _give(fleet: Fleet, servers: list[ServerSettings], edition: Edition) -> Answers:
+    """With no store to bring it back, a server has the edition only once that is on its disk."""
+    answers = await reload_all(fleet, servers, msgspec.json.encode(edition))
+    concerns = ((name, each) for name, status in answering(answers).items() for each in status.concerns)
+    return answers | {name: AdminError(each.text) for name, each in concerns if each.unsaved}
 
 
 def _servers(*fleets: Fleet) -> dict[str, ServerSettings]:

@@ -30,6 +30,7 @@ class Concern(Struct, frozen=True):
     outage: bool = False  # this and the rank follow from the cause, and are here for readers of the JSON
     rank: int = 0
     undone: bool = False  # a reload should have put it right, so `draftcell reload` has not done its job
+    unsaved: bool = False  # its settings are only in memory
 
     def __post_init__(self) -> None:
         if self.cause in CAUSES:

@@ -29,6 +29,7 @@ from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
 from draftcell.server.metrics.survey import Survey
 
+MOST_BODY_BYTES = 8 << 20  # an edition comes as plain JSON, which is several times its size in the record store
 CELL = r"/cells/{cell:[0-9]{1,10}}"
 IDLE_S = 11.0  # a scraper that calls every ten seconds keeps its connection
 CALLERS: tuple[Audience, ...] = (*READERS, "notices", "reload")
@@ -160,7 +161,8 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
 
 def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) -> web.Application:
     access = Access(credentials, node)
-    admin, app = Admin(node, access, Survey(node, credentials), obey, front_pid), web.Application()
+    admin = Admin(node, access, Survey(node, credentials), obey, front_pid)
+    app = web.Application(client_max_size=MOST_BODY_BYTES)
     posting = access.guard(partial(notices.notice, node, credentials), "notices", "admin")
     app.cleanup_ctx.append(admin.recording)
     app.on_response_prepare.append(access.add_headers)

@@ -118,7 +118,7 @@ class Keeper:
     def concerns(self) -> Iterator[Concern]:
         unsealed = self._edition.id and "the record store's settings await its new secrets" * self._copy.resealing
         for text in filter(None, (self._problem, self._copy.problem, self._spared, self._unkept, unsealed)):
-            yield Concern("settings", text, undone=True)
+            yield Concern("settings", text, undone=True, unsaved=text == self._unkept)
         if pending := self._pending or "model" * self._outdated:
             yield Concern("settings", f"its new {pending} waits for `draftcell restart`")
 

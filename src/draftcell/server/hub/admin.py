@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from draftcell.errors import UserError
 from draftcell.protocol.admin import Concern, Erased, ServerStatus
-from draftcell.server.admin import CELL
+from draftcell.server.admin import CELL, MOST_BODY_BYTES
 from draftcell.server.hub.crew import STARTING
 from draftcell.server.hub.life import Life
 from draftcell.server.hub.metrics import joined_metrics
@@ -188,7 +188,7 @@ async def _failures(request: web.Request, handler: Handler) -> web.StreamRespons
 
 
 def parent_app(parent: "Parent") -> web.Application:
-    admin, app = ParentAdmin(parent), web.Application(middlewares=[_failures])
+    admin, app = ParentAdmin(parent), web.Application(middlewares=[_failures], client_max_size=MOST_BODY_BYTES)
     app.add_routes(
         [
             web.get("/health", admin.health),
