@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from real_fleet import real_fleet
 
 from draftcell.cli.connection import Connection, Phones
-from draftcell.client import Client, Request, api, find_station
+from draftcell.client import Client, ClientError, Request, api, find_station
 from draftcell.lab.check.target import target_reply
 from draftcell.settings import CellSettings
 
@@ -38,6 +38,22 @@ def test_a_client_finds_its_station_again(fleet, monkeypatch):
             assert [token async for token in client.ask(REQUEST)] == target_reply(1, REQUEST)
 
     answers = [fleet.old]
+    monkeypatch.setattr(api, "find_station", find_before_the_edit)
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError, reason="clients-keep-a-removed-cell.md")
+def test_a_client_whose_cell_is_gone_goes_to_its_stations_other_cell(fleet, monkeypatch):
+    async def find_before_the_edit(*arguments, **options):
+        station = await find_station(*arguments, **options)
+        station.cell = removed.pop() if removed else station.cell
+        return station
+
+    async def run():
+        async with await Client.connect(fleet.url, "a", "ada", patience_s=10) as client:
+            assert [token async for token in client.ask(REQUEST)] == target_reply(1, REQUEST)
+
+    removed = [1]
     monkeypatch.setattr(api, "find_station", find_before_the_edit)
     asyncio.run(run())
 
