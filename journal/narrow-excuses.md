@@ -51,5 +51,7 @@ The judge now reads whether a server has received an erasure. That can only make
 | The same | And narrow margins | `restores`; `wavering`; `first` | 528; 418; 161 from 88101000 | None |
 | The same | And the new checks of time and lending | `first`; `models`; `busy` | 366; 313; 600 from 88102000 | Two unsafe and six late, which are the wrong guesses above |
 | df68ae08 | The same, with that drain mended | All | 124 from 88200000 | None |
+| b07f4da0 | The same, with lists of candidates | All; `sited` | 9 from 88300000; 308 from 88400000 | None |
+| 24bb7b27 | The same | All | 56 from 88500000, and 62 from 88600000 | None |
 
-Every seed has `first` and `restores`, a quarter have `wavering`, and a fifth have `models`.
+Every seed has `first` and `restores`, two fifths have `sited`, a quarter have `wavering`, and a fifth have `models`.
