@@ -31,6 +31,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [One account for each phone](accounts.md)
 - [Staff go first](staff.md)
 - [Waits that were excused, and which of them had to be](exceptions.md)
+- [Nobody is admitted while a limit or a forecast fails](one-rule-for-admission.md)
 
 ## The uplink
 
@@ -80,6 +81,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [A disk on site](site-disk.md)
 - [From a district's repair to its last rider's token](dark-district.md)
 - [One slow server in a founding, a recovery and `status`](one-slow-server.md)
+- [Who may hold a cell](who-may-hold-a-cell.md)
 
 ## Handovers
 
@@ -99,6 +101,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Erasing one rider](erasure.md), which has [a successor](erasure-set.md)
 - [One set of erasures for the fleet](erasure-set.md)
 - [Saved state that knows what made it](lineage.md)
+- [The trail of a move](trail-of-a-move.md)
 
 ## The record store
 
@@ -146,6 +149,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Saying what would make the next failover fail](concerns.md)
 - [The live page shows the whole fleet](fleet-page.md)
 - [The first token is timed from the ask](first-token-from-the-ask.md)
+- [Serving on the latest denials](serving-on-the-latest-denials.md)
 
 ## Checking the promises
 
@@ -160,6 +164,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Checks of the promises](promise-checks.md)
 - [Tests that passed by a lucky draw](lucky-draws.md)
 - [Changes to tests, from 5d0f4b5](test-changes.md)
+- [Narrow excuses](narrow-excuses.md)
 
 ## Measuring
 
