@@ -9,6 +9,9 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [Running clients never reach a station again once their cell is removed](clients-keep-a-removed-cell.md) | open | a tester of the clients |
+| [A repeated request waits for a cell that is closed or down, long after its reply expired](old-request-waits-for-a-closed-cell.md) | open | a tester of moves |
+| [A returning home never heard of a rival edition's revocation](unheard-rival-edition.md) | partly fixed | a tester of access and the operator's tools |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | open | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | partly fixed | the check of the promises, and a tester of the known limits |
@@ -63,6 +66,11 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
 | [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | partly fixed | the second tester of the operator's tools |
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
+| [A long list of revoked names could not grow while etcd was down](long-list-of-names-without-etcd.md) | fixed | a tester of access and the operator's tools |
+| [Nobody could be revoked until a new etcd was adopted](no-revocation-before-a-store-is-adopted.md) | fixed | a tester of access and the operator's tools |
+| [A reload put the rider at another station](reload-lands-at-another-station.md) | fixed | a tester of the clients |
+| [A stray etcd member with a copy of the keys swallowed an erasure](restored-stray-etcd.md) | fixed | a tester of access and the operator's tools |
+| [`apply` exited with 0 for a revocation that nothing had saved](revocation-that-no-disk-took.md) | fixed | a tester of access and the operator's tools |
 | [A gateway dials the addresses of its start for ever](addresses-of-the-start.md) | fixed | a tester of the clients |
 | [`apply` marked a file that it had not applied, or an edition that nothing had](apply-marks-the-wrong-file.md) | fixed | a tester of the operator's tools |
 | [An ask that had to wait could start after its token had expired](ask-outlives-its-token.md) | fixed | a reader of the code |

@@ -14,7 +14,7 @@ All three look the station up again, but `locate` gives back only addresses, so 
 
 ## Why it is open
 
-Time ran out, and no fix was built. A new number has to become a move, which must not undo one that the app has made meanwhile. The gateway also keeps its stations, models and names by cell.
+No fix was built, since none was small enough to be tested before the release. A new number has to become a move, which must not undo one that the app has made meanwhile. The gateway also keeps its stations, models and names by cell.
 
 ## The tests
 

@@ -14,7 +14,7 @@ Neither client ages the place of a reply, so it asks for a move from the old cel
 
 ## Why it is open
 
-Time ran out, and no fix was built. A fixed age in the clients was rejected: the retention is the operator's choice, and counts only time in which the cell serves. A phone that forgot a place too soon could be shown a second, different reply to one request, which is worse than a wait.
+No fix was built, since none was small enough to be tested before the release. A fixed age in the clients was rejected: the retention is the operator's choice, and counts only time in which the cell serves. A phone that forgot a place too soon could be shown a second, different reply to one request, which is worse than a wait.
 
 ## The tests
 

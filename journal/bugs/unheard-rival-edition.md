@@ -16,7 +16,7 @@ Servers and `status` compared only the editions' numbers, and both were 2.
 
 Servers tell each other the whole id. One that hears of another edition of its own number fetches it, and obeys its denials too. It asks eight times, and holds requests only for the first, since two rivals that could not reach each other's admin ports would otherwise both stop serving. `status` exits with 3.
 
-A rival with a lower number is still not fetched. It looks like an ordinary older edition, as the links do not know an edition's past, and time ran out. `status` exits with 3 then, and the next `apply` names both editions.
+A rival with a lower number is still not fetched. It looks like an ordinary older edition, as the links do not know an edition's past. `status` exits with 3 then, and the next `apply` names both editions.
 
 ## The tests
 
