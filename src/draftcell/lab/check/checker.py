@@ -188,8 +188,7 @@ class Checker:
         for gap in self._gaps():
             self.verdicts.broken("bench", end_s, gap)
         if any(fault.servers for fault in self.scenario.faults):
-            needed_s = self._refusals.needed_s
-            for cell, since_s, t in dark_spells(self.answered(), self.unanswered(), needed_s, self.waits):
+            for cell, since_s, t in self._dark_spells():
                 what = f"cell {cell} was dark: for {t - since_s:.1f} s, somebody waited and no new request got a token"
                 self.verdicts.broken("resume", t, what)
 
@@ -208,6 +207,9 @@ class Checker:
         """Retention runs from the last save, and its ack may have taken a whole failover to arrive."""
         return reply.progress_s + self.scenario.retention_s - RESUME_WITHIN_S
 
+    def _dark_spells(self) -> Iterable[FirstWait]:
+        return dark_spells(self.answered(), self.unanswered(), self._refusals.needed_s, self.waits)
+
     def _gaps(self) -> Iterable[str]:
         """What the scenario calls for and the history lacks. An empty history would keep every promise."""
         asked = {reply.phone for reply in self.replies.values()}
@@ -217,8 +219,9 @@ class Checker:
         served = self._served_cells
         if not served:
             yield "no phone was shown a token"
-        for cell in sorted({spec.cell for spec in due} - served - dict(self._refusals.needed_s).keys()):
-            yield f"no phone of cell {cell} was shown a token"
+        for cell in sorted({spec.cell for spec in due} - served):
+            if cell not in dict(self._refusals.needed_s) or any(cell == spell[0] for spell in self._dark_spells()):
+                yield f"no phone of cell {cell} was shown a token"
         for cell in sorted(served - self.tally.cells_with_shares):
             yield f"the shaper of cell {cell} never applied a share"
         if not any(reply.stored for reply in self.replies.values()):
