@@ -27,7 +27,7 @@ class Fleet:
         self.store = Thing(
             records={0: (0, ()), 1: (0, ())}, erasures=frozenset(), unfinished={}, filters={}, told=frozenset()
         )
-        self.store.lines, self.began_short = {}, False
+        self.store.lines, self.began_short, self.lengthened = {}, False, False
         self.judge = Judge(self.servers)
         self.see, self.site, self.dates = self.judge.seen.add, site, dates
 
@@ -455,7 +455,9 @@ class Fleet:
         if row and row.text and now - judge.asked[key, term.cell] > R + 2 and now - term.since > 2 * R + 4:
             judge.fail("overdue")
         judge.asked[key, term.cell] = now
-        if any(self.retention(each.folder) < R and each.lead.doubt for each in self.terms):
+        asked = [term, *self.leaders(1 - term.cell) * bool(ask.origin not in (None, term.cell) or (row and row.left))]
+        behind = (each for each in asked if self.lengthened and self.retention(each.folder) < R)
+        if any(each.lead.doubt and self.aged(each) for each in behind):
             judge.release("excused: asked for in a doubt that knows no longer retention", lambda debt: debt.key == key)
         if ask.origin not in (None, term.cell) or (row and row.left and not self.broken("left-is-whole")):  # a move
             if not (source := next(filter(self.commits, self.leaders(1 - term.cell)), None)):

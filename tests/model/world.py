@@ -142,7 +142,7 @@ class World(Fleet):
         self.began_short = True
 
     def lengthen(self):
-        self.store.longer = True
+        self.store.longer = self.lengthened = True
         for term in filter(self.commits, self.leaders(0) + self.leaders(1)):
             term.folder.longer = True
 

@@ -15,7 +15,7 @@ from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.operations import retire
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol.peer import Head, Piece, encode
-from draftcell.protocol.phone import Finish, Request
+from draftcell.protocol.phone import VERSION, Finish, Hello, Request, Wait
 from draftcell.replication.claims import Poll
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.session_log import SessionLog
@@ -134,11 +134,14 @@ def test_a_primary_that_lacks_an_acknowledged_token_is_caught_though_no_phone_as
         sim.run_for(1)
 
 
-def test_an_expired_session_that_comes_back_is_caught():
+@pytest.mark.parametrize("waits_for_another", [False, True])
+def test_an_expired_session_that_comes_back_is_caught(waits_for_another):
     sim, _ = in_custody(retention_s=15)
     table = sim.primary().node.copies[0].table
     piece = next(iter(table.touched_since(0))).piece(0)
     sim.run_for(25)
+    for told in sim.watch.on_denied * waits_for_another:
+        told(sim.primary(), Hello(VERSION, 0, piece.head.phone), Wait(999))
     piece.touched = table.clock
     table.merge(piece)
     with pytest.raises(ViolationError, match="which had expired"):

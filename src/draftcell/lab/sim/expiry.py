@@ -21,7 +21,7 @@ from draftcell.lab.sim.served import served_by
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import Process
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.phone import Ack, Admit, Error, Hello, Refuse, Wait
+from draftcell.protocol.phone import Ack, Admit, Ask, Error, Hello, Refuse, Resume, Wait, handed_ticket
 
 SEATED_S = SEAT_KEPT_S + 1  # of one primary's service. A seat keeps its session, and each takeover keeps the seats.
 SPANS = 15  # of a retention. Sessions expire a span at a time, which is a second at least.
@@ -51,6 +51,8 @@ class Expiry:
         self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
         self._phones: defaultdict[int, dict[str, Life]] = defaultdict(dict)  # by cell, with the last that each was sent
         self._stale: dict[tuple[Machine, int], set[bytes]] = {}  # the sessions of each copy that has missed two
+        self._asked: dict[tuple[str, int], bytes] = {}  # by phone and ticket
+        trial.watch.on_request.append(self._requested)
         trial.watch.on_denied.append(self._denied)
         trial.watch.on_left.append(self._left)
         trial.watch.on_shown.append(self._shown)
@@ -124,9 +126,14 @@ class Expiry:
         if isinstance(message, Ack) and message.finish and hello.cell in served_by(machine):
             life.ended_by = machine.process_for(hello.cell)
 
+    def _requested(self, hello: Hello, request: Ask | Resume, session: bytes) -> None:
+        for ticket in request.ticket, handed_ticket(request.ticket, session):
+            self._asked[hello.credential, ticket] = session
+
     def _denied(self, machine: Machine, hello: Hello, message: Wait | Refuse | Error) -> None:
         """A request that is held is tried again at each sign of life, so its phone is still asking."""
-        if isinstance(message, Wait) and (life := self._phones[hello.cell].get(hello.credential)) is not None:
+        session = self._asked.get((hello.credential, message.ticket), b"")
+        if isinstance(message, Wait) and (life := self._lives[hello.cell].get(session)) is not None:
             life.gone = None
 
     def _left(self, machine: Machine, hello: Hello) -> None:
