@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from .judge import Judge
 from .scripts import HOLES, script
 from .search import MUTANTS, run, search, trace
 
@@ -28,3 +29,12 @@ def test_each_rule_is_needed(mutant):
 @pytest.mark.parametrize("hole", HOLES)
 def test_known_holes_are_closed(hole, dates):
     assert not run([], (4, False, dates, 1), script(HOLES[hole] + "; calm")).found
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired-while-asking.md")
+def test_a_rider_who_turns_back_keeps_her_reply_although_her_cell_has_forgotten_where_it_went(monkeypatch):
+    release = Judge.release
+    monkeypatch.setattr(Judge, "release", lambda judge, why, test: "moved to" in why or release(judge, why, test))
+    turns_back = "move 1; ask 1 1 31 4; token 1 0 31 False False; move 1; ask 1 0 31 31 True; recover 1 0 3; move 1"
+    steps = script(f"{turns_back}; old_disks 29 0; recover 1 2 1; calm 2; calm")
+    assert not run([], (4, True, "right", 0), steps).found

@@ -7,6 +7,7 @@ from draftcell.lab.sim.world import LateError
 
 LATE = {77001315: "third", 82000005: "sited", 77001165: "notices", 77000466: "hub", 82000124: "notices"}
 UNANSWERED = {60002026: "hub"}
+PASSED_OVER = {77001724: "notices", 77001780: "hub"}
 
 
 @pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
@@ -16,3 +17,10 @@ def test_these_fleets_keep_their_times(seeds):
         for failure in run_seed(seed, only=fleet).failures:
             assert failure.kind == "late" or "was shown a token" in failure.what, failure
             raise LateError(failure.what)
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="hub-passes-a-cell-over.md")
+def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
+    """A full cache is no excuse here, since the hub's other cells filled it after this one had asked."""
+    monkeypatch.setattr("draftcell.lab.check.refusals.Refusals.refused", lambda *_: None)
+    test_these_fleets_keep_their_times(PASSED_OVER)

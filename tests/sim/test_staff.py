@@ -48,6 +48,14 @@ def test_the_first_of_the_staff_to_reach_a_full_cell_is_never_refused():
     assert not [row for row in events(sim, "refuse") if row["phone"] == 80]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="first-of-the-staff-is-refused.md")
+def test_the_first_of_the_staff_is_not_refused_where_riders_hold_every_share(monkeypatch):
+    monkeypatch.setattr("draftcell.control.estimates.reserves.MAX_ADMITTED", 10)
+    sim = fleet(SLOW, {"count": 10, "reply_tokens": 1000}, {"count": 1, "staff": True, "join_s": 4, **BRIEF})
+    sim.run_for(6)
+    assert not [row for row in events(sim, "refuse") if row["phone"] == 10]
+
+
 def test_everyone_resumes_from_a_full_cell_whose_room_for_resumes_staff_have_asked_for():
     long = {"reply_tokens": 1000}
     sim = fleet(SLOW, {"count": 80, **long}, {"count": 5, "staff": True, "join_s": 6, **long})
