@@ -288,3 +288,35 @@ That commit changes no rule of the pool, but adds writes on spares, and so shift
 
 So the older code could fail it too. No promise says how soon sessions come home.
 The test now wants that count after 6 s, which is looser by 2 s. After 4 s it wants 13 to 23. Its limits on prefill and waits are the same, and cover the 2 s more.
+
+## From 8abbf692
+
+These were weaker.
+
+| Change | What it hid | Now |
+| --- | --- | --- |
+| A refusal for cache was excused by all the text in the fleet. | A cell that refused everybody passed, beside five others with one reply each. | Only its home and the two fullest others count. `test_needless_refusals.py` plants it. |
+| One such refusal excused a cell that had no token in the whole run. | A cell that stayed shut for 25 s after the crowd had gone | It needs one every 15 s. The same file plants it. |
+| The same excuse made two seeds pass. | [A hub passes one cell over.](bugs/hub-passes-a-cell-over.md) | An expected failure |
+| Any `Wait` counted as asking for the phone's last session. | A revival, while the phone waited for another reply. The planted one was still caught, but only as overdue. | It counts for its own ticket. `test_storm_checks.py` plants it. |
+| The model excused any request while any cell doubted under the short retention. | It was used in 202 of 1,500 such histories, and needed in one. | Only a cell that is asked, has missed the edit and has run out its retention. It is used in 63 of 3,000, and none fails. |
+| The model excuses a reply that expired where it moved to. | It was needed in one of 3,000 histories, whose [rider never stopped asking](bugs/expired-while-asking.md#a-second-reading). | The excuse stays, and that history is an expected failure. |
+| The test of staff where riders hold every share was removed. | A second cause of their refusal | It is back, as an expected failure. |
+
+These are still weaker than they were.
+
+- A cell that is shut for good is called dark only once it stops shedding riders. A planted one was still caught, but for a spell of 15.7 s, where the old rule saw 39.3 s.
+- Where three homes hold 45% of a cache, any refusal for cache passes. `chaos` checks only that each cell was served once, as before.
+- The model lets a marked copy that is no longer owed wait. None of 3,000 histories needed that.
+- The independent check now expects the first of the staff to be refused, which is [an open bug](bugs/first-of-the-staff-is-refused.md). It was not run.
+
+The slow handover's limit rose from 12 s to 20 s, and it gained one of 1.5 s on waits. The sound code takes 18.6 s, with a wait of 1.43 s. It is as strict against these planted faults:
+
+| Fault | How it fails |
+| --- | --- |
+| Round trips counted at the least | A wait of 1.54 s, so only just |
+| All five counted at the longest | No move in 20 s |
+| No gap in the budget | The move is never found too long |
+
+The other changes were only read. They follow a rule that changed on purpose, follow moved source text, or are stricter. Two do lose something: the checker allows one more verifier for a cell that moved before its history began,
+and no case in `test_notices.py` now sends a server a whole mark that a rider typed, since the client refuses it.

@@ -40,3 +40,8 @@ With a sound engine the tokens are the same. To that cell the request looks just
 If the rider carries the second text to a cell where the first began and stayed, the second wins, since that cell cannot tell whether its acks were ever read.
 
 Copies that 0.5.0 left behind have no mark. They go within one retention of the upgrade.
+
+## A second reading
+
+It stands for an `Ask` that names no cell, at a station that is cut off. Elsewhere a search of the fleet is costly, and not impossible. An app could also keep its reply's cell across a restart, as one that stores a JavaScript reply does.
+The `unknown_session` of a rider who turns back is no part of that argument. Saving [the questions that a cell gave up](stale-question-ended-a-reply.md) is left to try.

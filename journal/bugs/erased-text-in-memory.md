@@ -1,6 +1,6 @@
 # `erase` leaves text in the memory of gateways and verifiers
 
-State: fixed
+State: partly fixed; a gateway that reaches no server holds erased text until it expires
 
 Found by: the authors of the Responses API and of the set of erasures
 
@@ -66,3 +66,9 @@ Dropping the text within a minute loses, in the second, a response that it promi
 ## The tests
 
 `tests/sim/test_text_in_memory.py`, `test_forgetting.py` in `tests/gateway` and `tests/plugin`, `test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased`, and `test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten_or_refused`.
+
+## A second reading
+
+The two histories show that a gateway cannot know of the erasure, but not that it must keep text that it can read. It uses none until a cell has answered anyway.
+It could seal its responses under a key that comes with each answer, and forget the key after a minute with none. If the key depends on the rider's erasures, the cell gives it again only in the second history.
+That is left to try, and was not built.

@@ -33,3 +33,11 @@ Stamping every copy that is asked for would have been simpler. But a short copy 
 ## What is left
 
 If no message from the new cell reaches the old one for `retention_s`, the reply still expires. The old cell receives exactly what it would if the rider had gone home, and must then delete the text.
+
+## A second reading
+
+It stands if nothing at all reaches the old cell. But the reply also expires if only the two cells are cut apart. The record store, a third server or the phone itself could then carry the wait. That is left to try.
+
+The model has one more case, in its seed 1163, which its excuse for a reply that expired where it moved to had hidden. A rider turns back before she hears that the new cell took her reply. Her own cell's disks are then restored, but for one that is away.
+She asks each second, and is told to wait. Her cell has forgotten where the reply went, so it expires in the other, and she gets an error when the missing server returns with all that she was shown.
+The phone knows which cell it tried, and could say so. `tests/model/test_model.py` has this as an expected failure. It was not tried on the servers' own code.

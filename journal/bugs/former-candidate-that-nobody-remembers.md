@@ -46,3 +46,9 @@ A founding has a like limit. If some server saw the cell being added, and nobody
 ## The test
 
 `tests/sim/test_holders.py`. What is left is its expected failure.
+
+## A second reading
+
+It stands for what the servers know, but the phone differs: only in the first history did it get an ack from X.
+A resume could name the server and term of its last ack, and a cell that does not know that term could hold that one reply until the server answers. No other rider would wait.
+That is left to try, and was not built. It would not help a phone of 0.5.0, or an app that has kept nothing.

@@ -29,3 +29,8 @@ A primary's SIGTERM with etcd down stops the cell as well, since every handover 
 ## The test
 
 `tests/sim/test_lone_standby.py` has this as an expected failure, beside the case that the attempt broke.
+
+## A second reading
+
+With four candidates the argument stands, for as long as c may take over alone. With three, which is the fleet that showed it, the fix above is left to try.
+The manual's list of what stops a cell now has this case. That is a weaker promise, and no fix.

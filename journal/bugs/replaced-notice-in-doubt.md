@@ -43,3 +43,8 @@ The store and every disk in reach are just as a power cut before the publishing 
 A tester of the fix cut the second disk's log short, in place of emptying it. Riders got no notice, and the missing server's then expired, since only a cell that knew of some notice kept one from expiring.
 A damaged disk now counts as an emptied one, and every cell in doubt keeps the missing server's latest notice. So after a power cut that tears a write, a cell in doubt holds its notice back until that server returns or one is published.
 `test_a_first_notice_that_only_the_missing_server_has_comes_back` shows both.
+
+## A second reading
+
+The two histories stand, but they show that a wait is needed, and not that nothing can be done. The first option is safe, and was turned down for its cost.
+A cheaper one is left to try: hold the notice back only if the missing server is one of the record's holders, and not any candidate. That covers a store that was down, but not one that was restored from before the holders changed.

@@ -18,3 +18,7 @@ Only a site that never starts alone would be safe, and riding out a power cut du
 ## The tests
 
 `tests/sim/test_outlasting.py` shows it. `tests/sim/test_storm_checks.py` shows that the text goes within 5 s of reaching the store, and at once if either disk remembers.
+
+## A second reading
+
+It stands. Only a phone that had heard of the erasure could tell the site, and one that had not sends the same bytes in both histories. A third place that no restore touches would be another disk.

@@ -57,3 +57,9 @@ The listener's loop is replaced through a private attribute of aiofastnet, whose
 ## What failed
 
 With 16 accepts a turn at all times, a dial beside the flood still took 6 s or more, in the kernel's queue. With 128 at all times, the median client of a rush took 0.1 to 0.3 s longer.
+
+## A second reading
+
+The feigned signal and the phone that returns both stand. So does the flood, for a phone's first link and for phones of 0.5.0.
+But an admitted phone need not look like a stranger when it dials again. It could be given a pass to send in its first bytes, as in a TLS ticket, and links with no pass could give way first.
+That is left to try, and was not built. Tickets are now off because they cost uplink.

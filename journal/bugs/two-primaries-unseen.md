@@ -39,3 +39,9 @@ An epoch can still be used a second time, long after the first, if the store and
 ## The test
 
 `tests/sim/test_two_histories.py` has cases 1 and 2 as expected failures, and deals one epoch to two servers.
+
+## A second reading
+
+Cases 1 and 3 stand: the side that must stop gets no different byte.
+Case 2 stands only for the calls that servers now make. A proxy can keep an idle connection across a restore, but a plain one must end a response whose source has died. So a server could hold a watch open, and count its end as a break.
+That is left to try, and was not built. A proxy that renews watches by itself would still hide the restore.

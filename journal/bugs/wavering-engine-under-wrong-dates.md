@@ -23,3 +23,8 @@ No server can choose, but the phone could, by its hash. That means keeping both 
 ## The test
 
 `test_a_forgotten_copy_of_another_text_does_not_replace_the_one_that_was_shown_last` in `tests/sim/test_two_histories.py` is expected to fail under wrong dates.
+
+## A second reading
+
+The argument shows only that servers cannot choose alone. A resume has the hash of the phone's text, so a fix is left to try: keep the text that loses a merge for one retention, and give it to the phone that names it.
+Saving it as a session under a derived id might spare merges and files a second text. For a phone that asks from position 0, or sends no hash, the argument stands.
