@@ -28,9 +28,13 @@ def bends(value, path: str = "") -> Iterator[tuple[str, object]]:
     elif isinstance(value, dict) and value:
         key, part = next(iter(value.items()))
         yield from ((where, value | {key: bent}) for where, bent in bends(part, f"{path}[]"))
-        yield from ((where, value | {bent: part}) for where, bent in bends(key, f"{path}{{}}"))
+        yield from ((where, value | {_hashable(bent): part}) for where, bent in bends(key, f"{path}{{}}"))
     else:
         yield from ((f"{path}:{type(value).__name__}", other) for other in _others(value))
+
+
+def _hashable(value):
+    return tuple(map(_hashable, value)) if isinstance(value, list | tuple) else value
 
 
 def _others(value) -> list:

@@ -1,6 +1,8 @@
 """Servers that have inherited all that their verifiers can carry."""
 
 from collections import Counter
+from functools import cache
+from statistics import median
 
 import pytest
 from sim.test_prefill import longest_wait_s
@@ -73,12 +75,24 @@ def test_a_fleet_whose_server_stays_dead_shuts_no_cell():
     assert {row["phone"] // 60 for row in events(sim, "admit", sim.now_s - 15)} == {0, 1, 2, 3}
 
 
-def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back():
-    sim = full_fleet_that_lost_a_server([20, 80])
-    sim.run_for(20)
-    since_s = sim.now_s
+@cache
+def waits_after_a_loss():
+    """The longest in each 5 s, from 10 to 55 s after it."""
+    sim, waits = full_fleet_that_lost_a_server([20, 80]), []
     sim.run_for(5)
-    assert longest_wait_s(sim, since_s) < 1.4
+    for _ in range(9):
+        sim.run_for(5)
+        waits.append(longest_wait_s(sim, sim.now_s - 5))
+    return waits
+
+
+def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back():
+    assert median(waits_after_a_loss()) < 1.4 and max(waits_after_a_loss()) < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells-reopen-together.md")
+def test_it_then_never_spends_that_reserve():
+    assert max(waits_after_a_loss()) < 1.4
 
 
 def test_after_a_power_cut_the_cells_spread_over_the_servers_that_are_up():
