@@ -18,4 +18,4 @@ The server cannot keep both promises on time. It could keep the file, and fail `
 
 ## The test
 
-The last test of `tests/disk/test_sound_files_stay.py` is expected to fail.
+`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py` is expected to fail.

@@ -21,6 +21,8 @@ A manifest now names a *life*, drawn when the cell's folder was empty. A convers
 I first supposed that two sets of files with one life were a folder and its past. A tester of the fix started servers on old snapshots, copied the up-to-date folders over them, and lost 29 replies of 29.
 So a manifest also names its process, and how far it has the writes of the 16 before. A log beyond that is another folder's too. Files that only 0.5.0 has written are still not told apart.
 
+That check made a server refuse its own folder, as the next tester showed. A quiet cell's unreadable log had passed for an empty one, so its numbers began again. Such a log now counts as damaged, and a start that takes one back does not compare histories.
+
 ## An option that lost
 
 Merging the two needs no operator. But a log's later entries replace its earlier ones, two folders' logs have no order, and they may be of different fleets.
@@ -31,4 +33,4 @@ Such a server stays down until one set of files is moved away. So does one that 
 
 ## The test
 
-The first two tests of `tests/disk/test_sound_files_stay.py`.
+`tests/disk/test_sound_files_stay.py`.

@@ -22,7 +22,7 @@ A notice may not contain a mark, since a later turn that quotes the filled text 
 
 The first fix sought marks in the joined text, and moved any cut that fell inside one. But a phone quotes its earlier blocks by number, as it cut them. A quote of the first half would have brought the whole notice, followed by the rest of the mark. A refusal has no such case.
 
-A tester of this fix found that a request with marks of two other cells always got `unknown_notice`, since the cell fetched only one. It now fetches each.
+A tester of this fix found that a request with marks of two other cells always got `unknown_notice`, since the cell fetched only one. It now fetches each, and keeps the first while it fetches the rest, which another tester found to matter among distant stations.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ A start keeps a cell that the edit dropped. Without its home those settings were
 
 ## The fix
 
-It keeps that cell's home and site disk too.
+It keeps that cell's home and site disk too. A later tester gave a new server that home's ports, and every start failed. In that case it now keeps the earlier servers and cells.
 
 ## What it cost
 

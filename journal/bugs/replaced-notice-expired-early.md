@@ -1,6 +1,6 @@
 # A replaced notice expired too soon after its last use
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the core, at 8abbf692
 
@@ -17,6 +17,7 @@ To save writes, a use renewed a notice only if it was a third of the retention o
 Every use of a replaced notice stamps it, once a second at most. Another cell keeps its copy for one second, and its next fetch counts as a use.
 
 A tester of that fix found one more use. A chat's later turns quote its first block, where the mark has been filled in already. A quotation that contains one of the cell's last 32 notices now renews it too.
+A quotation at another cell still does not, as a later tester showed. That would need a message to the notice's cell, which was not built. The last test of the file below is expected to fail.
 
 ## What it cost
 

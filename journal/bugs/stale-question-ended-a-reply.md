@@ -1,6 +1,6 @@
 # A question that waited out a pause ended a reply that had never moved
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of [the fix to moves](copy-left-by-a-move.md), at a80451e8. That fix caused it.
 
@@ -18,7 +18,8 @@ A departure names the one question whose answer carried the copy. A server remem
 
 ## What it cost
 
-A few megabytes a cell at most. The list is in memory, so if the other cell has also changed servers, the stamp still decides, and the rider must ask again.
+A few megabytes a cell at most. The list is in memory, so if the other cell has also changed servers, the stamp still decides, and the rider gets `unknown_session`. A later tester showed that on real servers, where 0.5.0 keeps the reply, and that case of the test is expected to fail.
+Left to try: save the list with the cell's waits, or answer no question that may have lain in a socket through a stall.
 
 ## The test
 

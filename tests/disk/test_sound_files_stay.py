@@ -104,3 +104,20 @@ def test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet(tmp_path, m
     asyncio.run(erase())
     monkeypatch.undo()
     assert started(tmp_path)[0] == by_id(PIECES)
+
+
+def test_a_quiet_cells_log_comes_back_although_its_note_was_lost_too(tmp_path, monkeypatch):
+    async def add(number, new_logs):
+        async with opened(tmp_path) as (_, copy):
+            for _ in range(new_logs):
+                copy.erase([])
+                await synced(copy)
+            take(copy, piece(number, stop=5))
+
+    asyncio.run(add(1, new_logs=4))
+    (tmp_path / "cell-0" / "last-write").unlink()
+    fail_reads(monkeypatch, tmp_path, "log")
+    asyncio.run(add(2, new_logs=0))
+    monkeypatch.undo()
+    for _ in range(2):
+        assert started(tmp_path)[0] == by_id([piece(1, stop=5), piece(2, stop=5)])

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 from real_fleet import real_fleet, until
 
+from draftcell.cli.restart import Roll, roll
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
 from draftcell.server.outgoing import MOST_STARTS, Outgoing, OutgoingFile
@@ -75,3 +76,26 @@ def test_a_server_whose_outgoing_model_has_been_deleted_starts_with_the_new(tmp_
 def test_a_model_that_keeps_ending_the_start_is_given_up(tmp_path):
     (file := OutgoingFile(tmp_path)).keep(Outgoing(OLD))
     assert [bool(file.for_start()) for _ in range(MOST_STARTS + 1)] == [True] * MOST_STARTS + [False]
+
+
+@pytest.mark.cluster
+def test_a_restart_does_not_take_a_crash_for_the_change_of_model(tmp_path, monkeypatch):
+    async def crash_instead(roll, name):
+        monkeypatch.undo()
+        crash(fleet, name)
+
+    with real_fleet(tmp_path) as fleet:
+        apply(fleet, model=NEW)
+        monkeypatch.setattr(Roll, "_order", crash_instead)
+        assert asyncio.run(roll(load_fleet(fleet.file), ["c"])) == 0
+        assert "seed 2" in status(fleet, "c")["engine"]
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="drained-server-keeps-the-old-model.md")
+def test_a_drained_server_that_loses_power_starts_with_the_new_model(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        fleet.run("drain", "c").check_returncode()
+        apply(fleet, model=NEW)
+        crash(fleet, "c")
+        assert "seed 2" in status(fleet, "c")["engine"]

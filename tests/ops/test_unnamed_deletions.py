@@ -39,15 +39,18 @@ def test_neither_a_reload_nor_a_start_takes_an_edit_that_deletes(tmp_path):
         assert fleet.cell("a") == {} and ADVICE not in fleet.run("status").stdout
 
 
-def test_a_start_serves_on_if_its_file_has_lost_a_cell_and_the_home_too(tmp_path):
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_start_serves_on_if_its_file_has_lost_a_cell_and_the_home_too(tmp_path, replaced):
     with real_fleet(tmp_path) as fleet:
         asyncio.run(first_tokens(fleet, Request("Next train?", 1, 20)))
         for name in "abc":
             fleet.kill(name)
-        fleet.write(replace(fleet.settings, servers=fleet.settings.servers[1:], cells=(CellSettings(id=7, home="b"),)))
+        home, *others = fleet.settings.servers
+        servers = *others, *[replace(home, name="e")] * replaced
+        fleet.write(replace(fleet.settings, servers=servers, cells=(CellSettings(id=7, home="b"),)))
         fleet.start("b"), fleet.start("c")
         until(lambda: any(each.get("serving") and each["sessions"] == 1 for each in map(fleet.cell, "bc")))
-        until(lambda: any(fleet.cell(name, 7).get("serving") for name in "bc"))
+        until(lambda: replaced or any(fleet.cell(name, 7).get("serving") for name in "bc"))
         assert "apply --deleting 0" in fleet.log("b")
 
 

@@ -1,9 +1,11 @@
 """A notice's mark never reaches the model, and each use of it keeps the notice."""
 
+import pytest
 from msgspec.structs import replace
 from sim.test_notices import CACHED, CLOSED, OPEN, SYSTEM, App, publish, quiet
 from simulated import fleet, target
 
+from draftcell.models import notices
 from draftcell.protocol.marks import MAX_MARKS
 from draftcell.protocol.phone import NOTICE_MARK, Request
 
@@ -68,3 +70,25 @@ def test_a_request_may_mark_the_notices_of_two_other_cells():
     versions = [publish(sim, text, cell=cell).version + f"{cell:08x}" for cell, text in [(1, CLOSED), (2, OPEN)]]
     marks = [NOTICE_MARK + version for version in versions]
     assert answer(App(sim), [*marks, "?"]) == target(request_of([f"{CLOSED}{OPEN}?"]))
+
+
+def test_a_fetched_notice_stays_while_its_request_fetches_others():
+    sim = quiet()
+    sim.run_until(sim.serving, 10, "a primary")
+    board, names = sim.primary().node.board(0), []
+    for text in "abc":
+        names.append(bytes.fromhex(notices.version_of(saved := notices.checked(b'{"text": "%s"}' % text.encode()))))
+        board.brought(saved, names)
+        sim.run_for(0.6)
+    assert [board.find(name.hex()).text for name in names] == list("abc")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-expired-early.md")
+def test_a_replaced_notice_stays_while_a_chat_at_another_cell_quotes_it():
+    sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)), retention_s=15)
+    mark, app = f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x}", App(sim)
+    publish(sim, OPEN, cell=1)
+    for turn in range(6):
+        answer(app, [mark, f"{turn}?"])
+        sim.run_for(5)
+    assert answer(App(sim, "other"), [mark, "?"])

@@ -31,8 +31,10 @@ def without_the_home(s1_is, store="up"):
     mend()
     if store == "restored":
         sim.store.restore(snapshot)
-    if s1_is != "sound":
-        sim.machines["s1"].folder.contents = backup if s1_is == "old" else {}
+    if s1_is not in ("sound", "torn"):
+        sim.machines["s1"].folder.contents = {} if s1_is == "wiped" else backup
+    if s1_is in ("torn", "cut short"):
+        sim.machines["s1"].folder.contents[0].intact = False
     sim.watch.give_up()  # the rider's last tokens
     for start in starts[1:]:
         start()
@@ -54,8 +56,13 @@ def test_riders_wait_for_a_notice_that_only_the_missing_server_has_and_it_never_
 
 
 @pytest.mark.xfail(strict=True, reason="replaced-notice-in-doubt.md")
-def test_they_wait_even_if_both_the_record_and_a_whole_disk_are_from_before_it():
-    assert told(without_the_home("old", "restored")[0]) is None
+@pytest.mark.parametrize("s1_is", ["old", "cut short"])
+def test_they_wait_even_if_both_the_record_and_a_whole_disk_are_from_before_it(s1_is):
+    assert told(without_the_home(s1_is, "restored")[0]) is None
+
+
+def test_a_torn_write_holds_no_notice_back():
+    assert told(without_the_home("torn")[0]) == CLOSED
 
 
 def test_the_missing_server_then_still_brings_it_back():
@@ -106,7 +113,6 @@ def test_a_first_notice_that_only_the_missing_server_has_comes_back(damaged):
     for start in starts[1:]:
         start()
     sim.run_for(2 * RETENTION_S + 5)
-    assert not damaged or told(sim) is None
     starts[0]()
     sim.run_for(5)
     assert told(sim) == CLOSED

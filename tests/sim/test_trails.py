@@ -171,7 +171,11 @@ def test_an_unmarked_copy_is_not_served_for_a_reply_that_its_last_cell_lacks():
     assert resume(Probe(sim), early, from_cell=4).wait_for(wire.Error).code == "unknown_session"
 
 
-def test_a_question_that_waits_out_a_pause_costs_no_reply():
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="stale-question-ended-a-reply.md")
+
+
+@pytest.mark.parametrize("crash", [False, pytest.param(True, marks=FORGOTTEN)])
+def test_a_question_that_waits_out_a_pause_costs_no_reply(crash):
     sim = fleet(retention_s=15)
     early = leave(sim, begin(sim))
     resume(Probe(sim, cell=4, name="other"), [], from_cell=0).wait_for(wire.Error)  # so the link is open
@@ -179,6 +183,8 @@ def test_a_question_that_waits_out_a_pause_costs_no_reply():
     away = resume(Probe(sim, cell=4), early, from_cell=0)
     sim.run_for(0.3)
     leave(sim, away)
+    if crash:
+        sim.faults.kill(sim.primary(4))()
     sim.run_for(20)
     wake()
     sim.run_for(3)

@@ -111,8 +111,15 @@ class Roll:
         await self._look()
         progress = self._progress = self._resume(decoded(self._saved, Progress) or Progress(), chosen, afresh)
         await self._save()
+        crashed = set[str]()
         while True:
             await self._until_whole(progress.going)
+            for name, start in progress.starts.items():
+                if self._start(name) not in (None, start) and self._up[name].outdated:
+                    if name in crashed:
+                        raise StoppedError(f"{name} keeps starting again with its old model, so read its log")
+                    crashed.add(name)  # which is no change of model
+                    progress.starts[name] = self._up[name].start
             if not (plan := groups(self._fleet, self._cells, left := self._left())):
                 break
             group = plan[0] if self._back else plan[0][:1]  # one goes first, in case none can start

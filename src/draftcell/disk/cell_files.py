@@ -94,7 +94,7 @@ class CellFiles:
         lasts = {log: body for log, (bodies, _) in read.items() for body in bodies if body.startswith(MANIFEST)}
         manifests = {log: msgspec.msgpack.decode(body[1:], type=Manifest) for log, body in lasts.items()}
         blank = Manifest(life=ANY_LIFE if paths else self._origin.life)
-        manifest = self._latest(manifests, {path.name for path in taken_back}) if manifests else blank
+        manifest = self._latest(manifests, bool(taken_back)) if manifests else blank
         ends = manifest.ends.copy()
         for log, each in manifests.items():
             ends[each.start] = max(ends.get(each.start, (0, 0)), (log.number, log.end))
@@ -224,11 +224,11 @@ class CellFiles:
             for file in segment.files[1:] * segment.damaged:
                 file.path.unlink(missing_ok=True)
 
-    def _latest(self, manifests: dict[Log, Manifest], own: set[str]) -> Manifest:
+    def _latest(self, manifests: dict[Log, Manifest], taken_back: bool) -> Manifest:
         """It will delete the logs that it leaves out, so those must be of its own past."""
         *_, last = manifests.values()
         for log, each in manifests.items():
-            past = each.start == last.start or log.file.path.name in own
+            past = each.start == last.start or taken_back
             past |= (log.number, log.end) <= last.ends.get(each.start, (0, 0))
             if len({each.life, last.life} - {ANY_LIFE}) > 1 or not (past or log.file.path.name in last.logs):
                 sides = "; the other has ".join(", ".join([*side.logs, *side.segments]) for side in (each, last))
@@ -242,6 +242,7 @@ class CellFiles:
             notes = (NOTE.unpack(body) for _, _, body in frames.scan(Path(self._note).read_bytes()) if body)
             noted = next(notes, noted)
         hit = [log.file.path.name for log, place in skipped.items() if (log.number, place) < noted or not any(noted)]
+        hit += [log.file.path.name for log in self._logs if log.file.unread]
         if hit := hit + [name for name, end in manifest.logs.items() if ends.get(name, -1) < end]:
             self.lost = f"{self.path / hit[0]} is damaged or missing"
         elif max(((log.number, log.end) for log in self._logs), default=(0, 0)) < noted:

@@ -105,8 +105,9 @@ class Ageing:
         """A write's marks apply before its pieces, so a session that was touched in time is written first."""
         if rising := any(mark > self._table.marks.get(line, 0) for line, (_, mark, *_) in news.items()):
             self._primary.occupant.flush()
+        table, marks = self._table, self._table.marks
         spared = self._context.copy.meet(news, {})
-        if spared or (rising and self._table.waits):  # another copy may have listed such a session under its old stamp
+        if spared or (table.waits and table.marks != marks):  # another copy may have listed such a session's old stamp
             self._primary.restart_catch_ups()
         if rising and self._primary.occupant.open:
             self._primary.write([])

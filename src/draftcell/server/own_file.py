@@ -3,9 +3,12 @@
 Only `apply` can be told that a deletion is meant, so no edit of that file may make one.
 """
 
+from contextlib import suppress
+
 from draftcell.editions.edition import Edition, FleetFile
 from draftcell.editions.edits import losses, sparing
 from draftcell.errors import UserError
+from draftcell.settings import check_addresses
 
 
 def for_reload(file: FleetFile, last: Edition) -> Edition:
@@ -18,12 +21,12 @@ def for_start(file: FleetFile, last: Edition | None) -> tuple[Edition, str]:
     """All of the edit but what deletes, and what to say of that. To refuse the start would darken its cells."""
     if not (last and file.shared and (lost := _lost(file, last))):
         return Edition(file.shared), ""
-    spared = Edition(sparing(last.settings, file.shared, lost))
-    try:
-        file.fleet(spared)
-    except UserError:  # the two do not fit together, so the server waits for an edition
-        spared = Edition({})
-    return spared, _unnamed(file, lost)
+    spared = sparing(last.settings, file.shared, lost)
+    for settings in spared, spared | {key: last.settings[key] for key in ("servers", "cells")}:
+        with suppress(UserError):  # a new server may have the address of a spared cell's home
+            check_addresses(file.fleet(Edition(settings)))
+            return Edition(settings), _unnamed(file, lost)
+    return Edition({}), _unnamed(file, lost)  # so the server waits for an edition
 
 
 def _lost(file: FleetFile, last: Edition) -> list[str]:

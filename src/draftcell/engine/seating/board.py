@@ -6,7 +6,7 @@ primary keeps touching it. Phones hear of it once it is saved and prefilled. The
 later one (`replication.notice`).
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -91,7 +91,10 @@ class Board:
             self._scheduler.touch(session)
         return self.current if version == self.current.version else notices.read(session.head.request.prompt)
 
-    def brought(self, saved: str) -> None:
+    def brought(self, saved: str, beside: Iterable[bytes]) -> None:
+        """Its request needs those others too, which were fetched first."""
+        for version in self._brought.keys() & {name.hex() for name in beside}:
+            self._brought[version] = self._brought[version][0], self._now + BROUGHT_S
         notice = notices.read(saved)
         self._brought[notice.version] = notice, self._now + BROUGHT_S
 

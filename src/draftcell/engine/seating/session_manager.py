@@ -293,7 +293,7 @@ class SessionManager:
         connection, resume = migration.connection, migration.resume
         if migration.ask:
             if answer.piece and answer.piece.head:
-                self.board.brought(answer.piece.head.request.prompt)
+                self.board.brought(answer.piece.head.request.prompt, migration.fetched)
             self._unread[connection] = partial(self._ask, connection, migration.ask, fetched=migration.fetched)
             return
         if answer.doubted:
