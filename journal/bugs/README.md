@@ -9,6 +9,10 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A full fleet now and then spends its reserve on newcomers](cells-reopen-together.md) | open | a test that failed when a message between servers grew by one byte |
+| [A server that was drained or dead in a change of model comes back with the old one](drained-server-keeps-the-old-model.md) | open | a tester of [the fix for stranded replies](change-of-model-stranded-replies.md) |
+| [A hub refuses one cell's riders while its other cells fill the cache](hub-passes-a-cell-over.md) | open | `chaos`, and a review of the checker's excuse for refusals |
+| [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | open | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
 | [Running clients never reach a station again once their cell is removed](clients-keep-a-removed-cell.md) | open | a tester of the clients |
 | [A repeated request waits for a cell that is closed or down, long after its reply expired](old-request-waits-for-a-closed-cell.md) | open | a tester of moves |
 | [A returning home never heard of a rival edition's revocation](unheard-rival-edition.md) | partly fixed | a tester of access and the operator's tools |
@@ -66,6 +70,13 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
 | [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | partly fixed | the second tester of the operator's tools |
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
+| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | partly fixed | a tester of the core |
+| [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | partly fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
+| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | partly fixed | the authors of the Responses API and of the set of erasures |
+| [An ask for a saved reply was admitted, and then refused](admitted-ask-was-refused.md) | fixed | a tester of the core |
+| [A change of model stranded running replies for good](change-of-model-stranded-replies.md) | fixed | a tester of the core |
+| [A full disk stopped a server that kept a history](full-disk-and-a-history.md) | fixed | a tester of the core |
+| [A request that was repeated during a change of model stopped the primary](repeated-ask-stopped-the-primary.md) | fixed | a tester of the core |
 | [A long list of revoked names could not grow while etcd was down](long-list-of-names-without-etcd.md) | fixed | a tester of access and the operator's tools |
 | [Nobody could be revoked until a new etcd was adopted](no-revocation-before-a-store-is-adopted.md) | fixed | a tester of access and the operator's tools |
 | [A reload put the rider at another station](reload-lands-at-another-station.md) | fixed | a tester of the clients |
@@ -123,7 +134,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Before the first `apply`, a reload or a start deleted sessions unasked](reload-deletes-unasked.md) | fixed | a tester of the operator's tools |
 | [`reload` exited with 0 although a withdrawn key still worked](reload-hides-a-failed-fetch.md) | fixed | a tester of access |
 | [Taking a station out of the file kept every restarted server from starting](removed-station-stopped-every-start.md) | fixed | a tester of [the guard on deleting edits](reload-deletes-unasked.md) |
-| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | fixed | a tester of the core |
 | [A restart of every server restarted one, and exited with 0](restart-of-all-skipped-servers.md) | fixed | a tester of the operator's tools |
 | [After an old Ctrl-C, `restart` restarted nobody and exited with 0](restart-went-on-with-an-old-run.md) | fixed | a tester of the operator's tools |
 | [Restarts kept a removed cell's text](restarts-kept-a-removed-cell.md) | fixed | a tester of the operator's tools |
@@ -135,7 +145,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A site goes dark when one machine is drained and the other is lost](site-dark-with-one-machine-drained.md) | fixed | a tester of the network |
 | [A slow phone's download lost its end](slow-download-lost-its-end.md) | fixed | a tester of [the limits on strangers](unread-answers.md) |
 | [A verifier that was slow from its start recovered a cell and kept it](slow-verifier-keeps-a-recovered-cell.md) | fixed | `chaos`, in seeds 60005581 and 60005871 |
-| [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
 | [A server whose syncs hung said that it had stopped, and ran on](stalled-disk-kept-a-server-running.md) | fixed | a tester of the operator's tools |
 | [`status` exited with 0 while a replaced disk held nothing](status-passed-an-empty-disk.md) | fixed | a tester of the operator's tools |
 | [Commands wrote to an empty etcd at a member's address, and servers would not start beside it](stray-etcd-member.md) | fixed | a tester of the operator's tools |
@@ -171,7 +180,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A lone standby waited for its lost primary](lone-standby-waits-for-its-primary.md) | fixed | `chaos`, seed 60000939 |
 | [One process admits more riders than it can serve](one-process-admits-too-many.md) | fixed | running `hub` with a single worker |
 | [A phone loses its share just before a cell in doubt refuses it](no-share-before-a-refusal-in-doubt.md) | fixed | the ninth check of the promises |
-| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |
 | [A slow verifier is left too late for its cold text](slow-verifier-is-left-late.md) | fixed | `chaos`, seed 3000060 at e9e9f17 |
 | [A drain made a rider wait for the last token of a reply](last-verdict-lost-in-a-handover.md) | fixed | the second tester of the budget |
 | [A cell that is added can wait for a dead server that is none of its candidates](added-cell-waits-for-a-far-server.md) | fixed | the tester of the fix of [founded-again-at-a-far-home](founded-again-at-a-far-home.md), which caused it |

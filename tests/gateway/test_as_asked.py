@@ -3,9 +3,14 @@
 import json
 
 import aiohttp
+import openai
 import pytest
 from client.stub_cell import in_loop
 from gateway.test_gateway import CHAT, raw, serving
+from gateway.test_sharing import gateway
+from model_tools import need_models, save_tiny_model
+from msgspec.structs import replace
+from real_fleet import real_fleet
 
 from draftcell.cli import connection
 from draftcell.client import Notice, Tool, tool_grammar
@@ -13,6 +18,7 @@ from draftcell.gateway.bodies import ChatBody, Shared
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.standin.words import Words
 from draftcell.protocol.nesting import MAX_DEPTH
+from draftcell.settings import ModelSettings
 
 
 class Shouted(Words):
@@ -70,3 +76,24 @@ async def test_deep_json_is_refused_by_its_limit():
         for fields in {"metadata": json.loads(deep)}, {"messages": [call]}:
             async with raw(sdk, json=CHAT | fields) as response:
                 assert response.status == 400 and f"nested {MAX_DEPTH} deep" in await response.text()
+
+
+@pytest.mark.models
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="running-client-keeps-its-template.md")
+def test_a_running_gateway_takes_the_template_of_its_cells_new_model(tmp_path):
+    def prompt_tokens(url):
+        with openai.OpenAI(base_url=url, api_key="unused", max_retries=10) as sdk:
+            return sdk.chat.completions.create(**CHAT, max_tokens=1).usage.prompt_tokens
+
+    need_models()
+    templates = {"old": "{{ messages[0].content }}", "new": "Answer a rider: {{ messages[0].content }}"}
+    old, new = (ModelSettings(name=save_tiny_model(tmp_path / n, template=t), threads=1) for n, t in templates.items())
+    with real_fleet(tmp_path, "ab", start_s=300, model=old) as fleet, gateway(fleet) as running:
+        fleet.kill("a"), fleet.kill("b")
+        fleet.write(replace(fleet.settings, model=new))
+        fleet.start("a"), fleet.start("b")
+        fleet.opened(300)
+        with gateway(fleet) as fresh:
+            if prompt_tokens(fresh) != prompt_tokens(running):
+                pytest.fail("the two gateways gave the model different prompts")
