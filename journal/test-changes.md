@@ -320,3 +320,6 @@ The slow handover's limit rose from 12 s to 20 s, and it gained one of 1.5 s on 
 
 The other changes were only read. They follow a rule that changed on purpose, follow moved source text, or are stricter. Two do lose something: the checker allows one more verifier for a cell that moved before its history began,
 and no case in `test_notices.py` now sends a server a whole mark that a rider typed, since the client refuses it.
+
+Two more came later. `test_full_heirs.py` wanted waits under 1.4 s in one span of 5 s, and now wants that of the median of nine. 8abbf692 too has one span of 1.44 s, and a fleet that never wins its reserve back still fails, with a median of 1.46 s.
+`test_notices_in_doubt.py` no longer wants a notice held back after damage to a disk. That fix was undone, and its case is an expected failure.

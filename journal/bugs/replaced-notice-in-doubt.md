@@ -41,10 +41,11 @@ The store and every disk in reach are just as a power cut before the publishing 
 ## Two cases that the first fix missed
 
 A tester of the fix cut the second disk's log short, in place of emptying it. Riders got no notice, and the missing server's then expired, since only a cell that knew of some notice kept one from expiring.
-A damaged disk now counts as an emptied one, and every cell in doubt keeps the missing server's latest notice. So after a power cut that tears a write, a cell in doubt holds its notice back until that server returns or one is published.
-`test_a_first_notice_that_only_the_missing_server_has_comes_back` shows both.
+Every cell in doubt now keeps the missing server's latest notice, as `test_a_first_notice_that_only_the_missing_server_has_comes_back` shows.
+Counting a damaged disk as an emptied one was tried and undone, since any torn write then held the notice back with no end. That case is an expected failure.
 
 ## A second reading
 
 The two histories stand, but they show that a wait is needed, and not that nothing can be done. The first option is safe, and was turned down for its cost.
 A cheaper one is left to try: hold the notice back only if the missing server is one of the record's holders, and not any candidate. That covers a store that was down, but not one that was restored from before the holders changed.
+The argument does not cover a damaged disk, which a server can see. Only its cost keeps that case open.
