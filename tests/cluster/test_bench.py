@@ -98,10 +98,12 @@ def test_compare_sets_each_run_beside_the_ceiling(tmp_path):
     comparison = json.loads((tmp_path / "compare.json").read_text())
     plain, drafting = comparison["rows"]
     assert comparison["yardstick_tokens_s"]["verifier_only"] == pytest.approx(16 / 0.03, abs=0.1)
-    assert plain["of_ceiling"] < drafting["of_ceiling"] < 1
+    assert 0 < plain["of_ceiling"] < 1 and 0 < drafting["of_ceiling"] < 1
+    assert not any(event.get("drafted") for event in results(tmp_path / "verifier-only")[1])
     assert f"{drafting['of_ceiling']:.1%}" in shown
     report, history = results(tmp_path / "fifo-3")
     assert report["goodput_tokens_s"] == drafting["goodput_tokens_s"]
+    assert any(event.get("drafted") for event in history)
     assert all(event["drafted"] <= 3 * event["sequences"] for event in history if event["event"] == "batch")
 
 
