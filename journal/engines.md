@@ -13,7 +13,7 @@ All of it guarded one thing: that no reply is begun by one engine and finished b
 2. A session takes its engine with its first token. Until then each request for it chooses afresh, under a new rank.
 3. Any server may store a session or lead its cell. A token is committed only from a verdict that names the session's engine.
 4. Copies with different engines differ, even if one begins with the other. The winner is taken whole.
-5. A cell gives new sessions the best engine in reach (`engine/engines.py`). The best has a verifier that is staying, is no pilot's unless the cell is one, has two such verifiers, is the pilot's, is the primary's own, and has the most verifiers, in that order.
+5. ([Since changed](bugs/change-of-model-stranded-replies.md), as is the next.) A cell gives new sessions the best engine in reach (`engine/engines.py`). The best has a verifier that is staying, is no pilot's unless the cell is one, has two such verifiers, is the pilot's, is the primary's own, and has the most verifiers, in that order.
 6. A verifier of an engine that running replies need, and that the cell has stopped giving, may not stop until two others are known to be staying. A primary that hands over in a mixed fleet counts itself as such until its successor's first poll.
 7. A reply whose engine has no verifier is shown as far as it is saved, and is then refused. The refusals do not keep it from expiring.
 8. Text of an earlier release takes the model in its folder's stamp, with 0.4.0's hash for a plug-in. Without those, the server's engine adopts a folder only if it reproduces every unfinished reply in it.

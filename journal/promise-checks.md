@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been twelve checks, and [the twelfth](#the-twelfth-check-of-050) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been fourteen checks, and [the fourteenth](#the-thirteenth-and-fourteenth-checks) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,34 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+
+## The thirteenth and fourteenth checks
+
+These split the manual into 203 promises, and judged records of every message that the phones sent and got. The thirteenth, at 8abbf692, found that 40 held and 17 broke. The fourteenth, at 7cdad88e, found that 60 held, some checked only in part, and 4 broke.
+**The other 146 and 139 were not checked.** The fixes in 66b17494 came after both, and testers who ran beside the fourteenth broke more, as the last column says.
+
+| Promise | 8abbf692 | 7cdad88e | Found since, and open |
+| --- | --- | --- | --- |
+| Each token is the target's, and no saved token is lost | Held | Held | |
+| A repeated request is harmless, and only an unknown session gets that error | **Broke** | Held | [A stale fetch](bugs/stale-question-ended-a-reply.md) |
+| A move continues a reply | **Broke** | Held | |
+| A stopped cell loses nothing, and serves again when the manual says | **Broke** | Held | |
+| Replies resume within 5 s of a failover | **Broke** | Held | [Two long replies](bugs/no-room-for-a-long-reply.md) |
+| They resume within 5 s of a move | **Broke** | **Broke**: 7 to 12 s [across a cut](bugs/move-to-a-cell-that-is-cut-off.md) | |
+| They resume, and cells recover, within 5 s of a power cut | **Broke** | **Broke**: up to 2.1 s late, on four shared cores | |
+| SIGTERM drains and stops a server | **Broke** | Held | |
+| Every admitted phone has a share | **Broke** | Held | |
+| Nothing brings back an erased or expired session | **Broke** | Held | |
+| An admitted reply is never refused, and waits for its engine | **Broke** | Not checked | |
+| A published notice is as safe as a token | **Broke** | Held | [A damaged disk](bugs/replaced-notice-in-doubt.md) |
+| The current notice never expires | **Broke** | **Broke**: [an error in doubt](bugs/replaced-notice-in-doubt.md) | |
+| A command exits with 0 only if its job is done | **Broke** | Held | |
+| `switch-model` has no outage, and replies finish on their model | **Broke** | Held, in part | [Servers left behind](bugs/drained-server-keeps-the-old-model.md) |
+| Overload, full cells, upgrades, real models and JavaScript | | Not checked | [Long prompts](bugs/hub-refuses-a-long-prompt.md) |
+
+The fourteenth made seven records of 50 phones on three to five servers, with about 540,000 tokens. None was wrong, changed or lost, and no erased text was served. For nine minutes its cores were 93% busy, and its load ran up to 0.44 s late.
+`switch-model` twice outlasted the check's limit of 200 s, and none finished on hubs. A storm of erasures left 2 of 290 resumes unanswered at idle priority, and passed at the usual one. That was not traced.
+Its checker raised two more flags, which were put down to the checker and not traced. One ack of an old epoch came just after its process was continued, and one batch was acknowledged 1.1 s into a stall of disks that began with it.
 
 ## The twelfth check, of 0.5.0
 
