@@ -9,6 +9,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [On servers with workers, one running reply makes a cell refuse a long prompt](hub-refuses-a-long-prompt.md) | open | a tester of [the fix for long replies](no-room-for-a-long-reply.md) |
 | [A full fleet now and then spends its reserve on newcomers](cells-reopen-together.md) | open | a test that failed when a message between servers grew by one byte |
 | [A server that was drained or dead in a change of model comes back with the old one](drained-server-keeps-the-old-model.md) | open | a tester of [the fix for stranded replies](change-of-model-stranded-replies.md) |
 | [A hub refuses one cell's riders while its other cells fill the cache](hub-passes-a-cell-over.md) | open | `chaos`, and a review of the checker's excuse for refusals |
@@ -73,6 +74,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | partly fixed | a tester of the core |
 | [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | partly fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | partly fixed | the authors of the Responses API and of the set of erasures |
+| [A long reply was admitted although no other server had room for it](no-room-for-a-long-reply.md) | partly fixed | a tester of failovers |
 | [An ask for a saved reply was admitted, and then refused](admitted-ask-was-refused.md) | fixed | a tester of the core |
 | [A change of model stranded running replies for good](change-of-model-stranded-replies.md) | fixed | a tester of the core |
 | [A full disk stopped a server that kept a history](full-disk-and-a-history.md) | fixed | a tester of the core |
@@ -117,7 +119,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Replacement servers found a new fleet, and shut out the last copy](new-fleet-shuts-out-the-last-copy.md) | fixed | a tester of the operator's tools |
 | [A hub's new worker gave the model of a withdrawn pilot](new-worker-forgets-a-pilot.md) | fixed | a tester of hubs |
 | [A hub's new worker used files that a reload had refused](new-worker-reads-refused-files.md) | fixed | a tester of the guards |
-| [A long reply was admitted although no other server had room for it](no-room-for-a-long-reply.md) | fixed | a tester of failovers |
 | [After a tunnel, a phone calls a replaced notice current](old-notice-after-a-tunnel.md) | fixed | a tester of the clients |
 | [A standby that missed an edit gives phones the old system prompt](old-prefixes-from-a-standby.md) | fixed | a tester of the clients |
 | [An old snapshot makes a cell wait for retired servers](old-snapshot-lists-retired-servers.md) | fixed | a tester of the operator's tools |

@@ -16,6 +16,11 @@ A server keeps its model through any stop but a planned one, though a drained se
 
 A drained server could delete its `outgoing-model` file, and `restart` could mark absent servers as overdue, as `switch-model` does. It was found too late to test that. The fix was not undone, since the bug before it stranded replies for good.
 
-## The test
+## A paused server whose verifier changes too
 
-The last test of `tests/ops/test_outgoing_model.py` is expected to fail.
+The same tester changed `[model]` and two servers' `verifier` in one edit, and paused those two during `switch-model`. They returned, never restarted, and gave new riders the old model.
+`Keeper._take` restarts an overdue server only if `pending` is "model", but `needs_restart` names the first key that differs, which is "verifier". Testing `_outdated` there is left to try.
+
+## The tests
+
+The last two tests of `tests/ops/test_outgoing_model.py` have the expected failures.

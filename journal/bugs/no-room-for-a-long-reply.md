@@ -1,6 +1,6 @@
 # A long reply was admitted although no other server had room for it
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of failovers, at 8abbf692
 
@@ -36,6 +36,14 @@ Three simulated cells of 8 riders on caches of 4,000 tokens gave 184 tokens/s wi
 - An empty cell claimed room for a text that it had refused. That shut a smaller heir altogether, and empty cells could keep each other shut for ever. Such a claim is now marked. It takes at most 45% of the heir's own cache, and none of an empty one.
 - A drain with no lender then took over 30 s in one test. It had always let newcomers in as soon as its move just fitted, and then had to shed them. It now waits for a margin.
 
+## What is left
+
+A tester of the fix gave one server two cells and a cache of 8,000 tokens, and its heirs 4,400 and 2,400. Each cell admitted a text of 3,150. After the kill, one waited 20 to 24 s, in three runs of three. 8abbf692 does the same.
+`room_of` packs only its own cell's texts, and an heir keeps only the largest claim, although one loss takes both cells. Claims could be summed by server first.
+In the simulator, one cell of that fleet also admits both texts if they come within 1 s. That was not traced.
+
+The fix also made [hubs refuse long prompts](hub-refuses-a-long-prompt.md).
+
 ## The tests
 
-`tests/sim/test_long_texts.py`.
+`tests/sim/test_long_texts.py`, where the case of two cells is expected to fail.

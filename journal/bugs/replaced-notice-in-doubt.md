@@ -34,6 +34,8 @@ The gateway fetched the notice for any request with a prefix, and now does so on
 The record missed the notice, since the store was down until the power cut or was restored. Each other disk that had it was rolled back, and not emptied. Riders then get the earlier notice until the last holder returns.
 The store and every disk in reach are just as a power cut before the publishing would have left them, so only the first option above could be right in both histories.
 
+A request that already has the missing notice's mark gets `unknown_notice`, where it should wait. A checker of the promises saw that once at 7cdad88e, and the simulator repeats it. `Board.find` does not ask whether the cell is in doubt.
+
 ## The test
 
 `tests/sim/test_notices_in_doubt.py`, where what is left is an expected failure, and `tests/gateway/test_held_notice.py`.

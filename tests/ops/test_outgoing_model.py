@@ -2,18 +2,20 @@
 
 import asyncio
 import json
+import signal
 
 import pytest
 from msgspec.structs import replace
-from real_fleet import real_fleet, until
+from real_fleet import OPEN, real_fleet, until
 
 from draftcell.cli.restart import Roll, roll
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
 from draftcell.server.outgoing import MOST_STARTS, Outgoing, OutgoingFile
-from draftcell.settings import ModelSettings, PilotSettings, load_fleet
+from draftcell.settings import ModelSettings, OwnVerifier, PilotSettings, load_fleet
 
 OLD, NEW = ModelSettings(seed=1), ModelSettings(seed=2)
+MISSED = pytest.mark.xfail(strict=True, reason="drained-server-keeps-the-old-model.md")
 
 
 def apply(fleet, **changes):
@@ -99,3 +101,16 @@ def test_a_drained_server_that_loses_power_starts_with_the_new_model(tmp_path):
         apply(fleet, model=NEW)
         crash(fleet, "c")
         assert "seed 2" in status(fleet, "c")["engine"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("max_batch", [None, pytest.param(32, marks=MISSED)])
+def test_a_server_that_was_paused_in_a_change_of_model_follows_it(tmp_path, max_batch):
+    with real_fleet(tmp_path, "abcde") as fleet:
+        *others, last = fleet.settings.servers
+        servers = *others, replace(last, verifier=OwnVerifier(max_batch=max_batch))
+        fleet.servers["e"].process.send_signal(signal.SIGSTOP)
+        fleet.write(replace(fleet.settings, edition=load_fleet(fleet.file).edition, model=NEW, servers=servers))
+        fleet.run("switch-model", within_s=240)
+        fleet.servers["e"].process.send_signal(signal.SIGCONT)
+        until(lambda: fleet.log("e").count(OPEN) > 1, 45)

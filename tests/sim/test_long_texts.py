@@ -12,6 +12,8 @@ from draftcell.settings import ControlSettings
 
 VERIFIER = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 0.2, "cache_tokens": 4000}
 LONG = {"count": 1, "prompt_bytes": 100, "reply_tokens": 2400, "agreement": 0.4}
+REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="hub-refuses-a-long-prompt.md")
+COUNTED_TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no-room-for-a-long-reply.md")
 
 
 def rides_out_the_loss_of(sim, server):
@@ -77,3 +79,22 @@ def test_one_is_admitted_although_its_heirs_divide_their_caches_between_workers(
     plan = scenario(LONG | {"join_s": 3}, lend=True)
     sim = Trial(replace(plan, verifier=VerifierSpec(**VERIFIER)), ControlSettings(), Hardware(workers=3), 1)
     sim.run_until(lambda: flowing(sim, 0.5), 12, "an admission")
+
+
+@pytest.mark.parametrize("workers", [0, pytest.param(3, marks=REFUSED)])
+def test_one_is_admitted_beside_a_short_reply(workers):
+    plan = scenario({"cell": 0, "count": 1, "join_s": 3, "reply_tokens": 300}, LONG | {"cell": 0, "join_s": 5})
+    sim = Trial(replace(plan, verifier=VerifierSpec(**VERIFIER)), ControlSettings(), Hardware(workers=workers), 1)
+    sim.run_to(12)
+    assert flowing(sim) == {0, 1}
+
+
+@pytest.mark.parametrize("cells", [(0, 0), pytest.param((0, 1), marks=COUNTED_TWICE)])
+def test_two_at_one_server_do_not_count_on_the_same_heir(cells):
+    stations = [{"server": n, "verifier": {"cache_tokens": tokens}} for n, tokens in enumerate((8000, 4400, 2400))]
+    stations[0]["cells"] = [0, 1]
+    wordy = LONG | {"prompt_bytes": 10000, "reply_tokens": 650}
+    riders = [wordy | {"cell": cell, "join_s": 3 + 3 * n} for n, cell in enumerate(cells)]
+    sim = fleet(VERIFIER, *riders, {"cell": 1, "count": 1, "join_s": 900}, stations=stations, lend=True)
+    sim.run_to(12)
+    assert flowing(sim) == {0}

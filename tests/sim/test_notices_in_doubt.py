@@ -5,6 +5,8 @@ from sim.test_notices import CLOSED, OPEN, App, current, publish
 from sim.test_site_disk import HOME, cut, sited
 from simulated import running
 
+from draftcell.models import notices
+
 RETENTION_S = 15
 
 
@@ -59,6 +61,15 @@ def test_riders_wait_for_a_notice_that_only_the_missing_server_has_and_it_never_
 @pytest.mark.parametrize("s1_is", ["old", "cut short"])
 def test_they_wait_even_if_both_the_record_and_a_whole_disk_are_from_before_it(s1_is):
     assert told(without_the_home(s1_is, "restored")[0]) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-in-doubt.md")
+def test_a_request_that_names_the_missing_notice_waits_for_it():
+    sim, _ = without_the_home("old")
+    app = App(sim)
+    app.ask(notices.Notice(f"{publish(running(1), CLOSED).version}{0:08x}", None))
+    sim.run_for(3)
+    assert app.error is None
 
 
 def test_a_torn_write_holds_no_notice_back():
