@@ -21,7 +21,7 @@ Only live, seated state kept the old engine: a seat, or a mark that lapsed after
 
 ## What it cost
 
-A change can take 30 s longer, and waits for as long as a cell is stopped. The rule for crashes caused two more bugs. `restart` took a crash for the change, and now restarts such a server again. [The other](drained-server-keeps-the-old-model.md) is open.
+A change can take 30 s longer, and waits for as long as a cell is stopped. The rule for crashes caused two more bugs. `restart` took a crash for the change, and now restarts such a server again. [The other](drained-server-keeps-the-old-model.md) has a file of its own.
 
 ## The test
 

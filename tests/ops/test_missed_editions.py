@@ -250,8 +250,6 @@ def test_status_does_not_pass_two_editions_of_one_number(rivals):
     assert rivals.run("status").returncode == 3
 
 
-@pytest.mark.parametrize(
-    "edits", [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="unheard-rival-edition.md"))]
-)
+@pytest.mark.parametrize("edits", [1, 2])
 def test_a_returning_home_obeys_the_denials_of_its_standbys_rival_edition(rivals):
     assert answer(rivals, "a") == REVOKED

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import signal
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -11,11 +12,11 @@ from real_fleet import OPEN, real_fleet, until
 from draftcell.cli.restart import Roll, roll
 from draftcell.client import Request
 from draftcell.lab.check.target import target_reply
-from draftcell.server.outgoing import MOST_STARTS, Outgoing, OutgoingFile
+from draftcell.server.outgoing import FILE_NAME, MOST_STARTS, Outgoing, OutgoingFile
 from draftcell.settings import ModelSettings, OwnVerifier, PilotSettings, load_fleet
 
 OLD, NEW = ModelSettings(seed=1), ModelSettings(seed=2)
-MISSED = pytest.mark.xfail(strict=True, reason="drained-server-keeps-the-old-model.md")
+with_and_without_workers = pytest.mark.parametrize("workers", [{}, {"c": 2}])
 
 
 def apply(fleet, **changes):
@@ -32,6 +33,12 @@ def crash(fleet, names):
 
 def status(fleet, name):
     return json.loads(fleet.http(name, "/status")[1])
+
+
+def engine(fleet, name):
+    with suppress(OSError):
+        return status(fleet, name)["engine"]
+    return ""
 
 
 @pytest.mark.cluster
@@ -94,9 +101,9 @@ def test_a_restart_does_not_take_a_crash_for_the_change_of_model(tmp_path, monke
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="drained-server-keeps-the-old-model.md")
-def test_a_drained_server_that_loses_power_starts_with_the_new_model(tmp_path):
-    with real_fleet(tmp_path) as fleet:
+@with_and_without_workers
+def test_a_drained_server_that_loses_power_starts_with_the_new_model(tmp_path, workers):
+    with real_fleet(tmp_path, workers=workers) as fleet:
         fleet.run("drain", "c").check_returncode()
         apply(fleet, model=NEW)
         crash(fleet, "c")
@@ -104,7 +111,7 @@ def test_a_drained_server_that_loses_power_starts_with_the_new_model(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("max_batch", [None, pytest.param(32, marks=MISSED)])
+@pytest.mark.parametrize("max_batch", [None, 32])
 def test_a_server_that_was_paused_in_a_change_of_model_follows_it(tmp_path, max_batch):
     with real_fleet(tmp_path, "abcde") as fleet:
         *others, last = fleet.settings.servers
@@ -114,3 +121,38 @@ def test_a_server_that_was_paused_in_a_change_of_model_follows_it(tmp_path, max_
         fleet.run("switch-model", within_s=240)
         fleet.servers["e"].process.send_signal(signal.SIGCONT)
         until(lambda: fleet.log("e").count(OPEN) > 1, 45)
+        assert "seed 2" in until(lambda: engine(fleet, "e"))
+
+
+@pytest.mark.cluster
+def test_a_server_that_died_between_apply_and_restart_changes_its_model_by_itself(tmp_path):
+    with real_fleet(tmp_path, "abcde") as fleet:
+        apply(fleet, model=NEW)
+        fleet.kill("e")
+        assert fleet.run("restart", within_s=240).returncode == 0
+        fleet.start("e")
+        until(lambda: "seed 2" in engine(fleet, "e"), 60)
+
+
+@pytest.mark.cluster
+@with_and_without_workers
+def test_a_server_that_was_drained_for_a_change_of_model_stays_so_and_changes_when_that_is_undone(tmp_path, workers):
+    with real_fleet(tmp_path, "abcde", workers=workers) as fleet:
+        fleet.run("drain", "c").check_returncode()
+        apply(fleet, model=NEW)
+        assert fleet.run("switch-model", within_s=240).returncode == 3
+        assert fleet.run("drain", "c", "--undo").returncode == 0  # which a server that is restarting refuses
+        until(lambda: "seed 2" in engine(fleet, "c"), 60)
+
+
+@pytest.mark.cluster
+@with_and_without_workers
+def test_a_server_whose_drain_is_undone_before_its_turn_keeps_its_model_through_a_crash(tmp_path, workers):
+    with real_fleet(tmp_path, workers=workers) as fleet:
+        apply(fleet, model=NEW)
+        fleet.run("drain", "c").check_returncode()
+        until(lambda: not (tmp_path / "c" / FILE_NAME).exists())
+        fleet.run("drain", "c", "--undo").check_returncode()
+        until((tmp_path / "c" / FILE_NAME).exists)
+        crash(fleet, "c")
+        assert "seed 1" in status(fleet, "c")["engine"]

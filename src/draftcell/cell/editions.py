@@ -4,7 +4,7 @@ So whatever a server says after it has taken an edition comes behind the news of
 write confirmed, or be handed a cell, without learning that it has missed something.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from draftcell.cell.peers import Peers
 from draftcell.protocol.editions import EditionNews
@@ -20,9 +20,13 @@ class EditionLinks:
     def __init__(self, peers: Peers) -> None:
         self.number, self._id = 0, ""
         self.on_news: Callable[[], object] = bool
-        self.on_rival: Callable[[str], object] = bool  # that server has another edition of the same number
+        self.on_other: Callable[[str, str], object] = lambda name, edition: (
+            None
+        )  # that server has that edition, which may be a rival
         self._peers = peers
         self._ids: dict[str, str] = {}  # by server
+        self._had: set[str] = set()
+        self._to_compare: set[str] = set()  # when they are next heard, since nobody waits for a server that has died
         self._ahead: dict[str, tuple[int, float]] = {}  # by server: its edition's number, and when it was last heard
         self._deliver, peers.receive = peers.receive, self._receive
         opening = peers.opening
@@ -31,11 +35,14 @@ class EditionLinks:
     def announce(self, edition: str) -> None:
         if self.number != (number := edition_number(edition)):
             self.number, self._id = number, edition
+            self._had.add(edition)
             self._ahead = {name: theirs for name, theirs in self._ahead.items() if theirs[0] > number}
             for process in list(self._peers.outbound):
                 self._peers.send_to(process, EditionNews(0, edition), one_off=True)
-            for name in self._ids:
-                self._compare(name)
+            self.compare_again(self._ids)
+
+    def compare_again(self, names: Iterable[str]) -> None:
+        self._to_compare.update(names)
 
     def ahead_of(self, number: int) -> list[str]:
         """The servers in touch that have a later edition than that, the latest first."""
@@ -49,13 +56,17 @@ class EditionLinks:
             self._compare(sender.name)
             self._hear(sender.name, edition_number(message.edition))
             return
+        if sender.name in self._to_compare:
+            self._compare(sender.name)
         if sender.name in self._ahead:
             self._hear(sender.name, self._ahead[sender.name][0])
         self._deliver(sender, message)
 
     def _compare(self, name: str) -> None:
-        if (theirs := self._ids[name]) != self._id and edition_number(theirs) == self.number:
-            self.on_rival(name)
+        """Only the keeper can tell an earlier edition from a rival."""
+        self._to_compare.discard(name)
+        if (theirs := self._ids[name]) not in self._had and edition_number(theirs) <= self.number:
+            self.on_other(name, theirs)
 
     def _hear(self, name: str, number: int) -> None:
         self._ahead.pop(name, None)

@@ -5,6 +5,7 @@ import sys
 import time
 import zlib
 from collections.abc import Collection, Iterator
+from pathlib import Path
 
 import msgspec
 
@@ -13,6 +14,7 @@ from draftcell.admin.client import AbsentError, AdminClient, AdminError, answeri
 from draftcell.admin.groups import cells_of, groups, needed, unready
 from draftcell.admin.overview import overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
+from draftcell.cli.overdue import leave_word
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
@@ -39,6 +41,7 @@ class Progress(msgspec.Struct):
     run: int = 0  # rises with each command, so that the one before finds its next swap refused
     of_all: bool = False  # no servers were named, so a later run with none may go on with it
     secrets: int = 0  # their checksum. A server that restarted before a rotation may have links of the old one.
+    of_model: bool = False  # some server had a new model waiting
 
 
 class StoppedError(Exception):
@@ -73,7 +76,7 @@ def restart(
     """
     settings = current_fleet(fleet)
     chosen, excused = ([named_server(settings, name).name for name in each] for each in (servers, without or ()))
-    sys.exit(asyncio.run(roll(settings, chosen, excused, afresh, timeout_s)))
+    sys.exit(asyncio.run(roll(settings, chosen, excused, afresh, timeout_s, fleet)))
 
 
 async def roll(
@@ -82,11 +85,15 @@ async def roll(
     without: Collection[str] = (),
     afresh: bool = False,
     timeout_s: float = WHOLE_WITHIN_S,
+    path: Path | None = None,
 ) -> int:
-    """With none chosen, every server. Returns the exit code."""
+    """With none chosen, every server. Returns the exit code.
+
+    Given the fleet file's `path`, it leaves word for the servers that a change of model passes over.
+    """
     async with opened(fleet.records) as store, AdminClient(fleet) as admin:
         try:
-            return await Roll(fleet, store, admin, without, timeout_s).run(chosen, afresh)
+            return await Roll(fleet, store, admin, without, timeout_s).run(chosen, afresh, path)
         except StoreError as error:
             why = f"the record store does not answer: {error}"
         except (StoppedError, AdminError) as error:
@@ -106,7 +113,7 @@ class Roll:
         self._began = time.monotonic()
         self._back: dict[str, int] = {}  # the starts that this run has seen to be whole
 
-    async def run(self, chosen: Collection[str], afresh: bool) -> int:
+    async def run(self, chosen: Collection[str], afresh: bool, path: Path | None = None) -> int:
         self._saved = await self._store.read(RESTART)
         await self._look()
         progress = self._progress = self._resume(decoded(self._saved, Progress) or Progress(), chosen, afresh)
@@ -137,6 +144,9 @@ class Roll:
         if kept := self._unchanged():
             raise StoppedError(f"all are done but {some(kept)}: {self._needed[kept[0]]}")
         passed = [name for name in chosen or self._answers if self._start(name) in (None, progress.starts.get(name))]
+        overdue = [name for name in passed if name not in self._without]
+        if path and overdue and progress.of_model and self._fleet.edition:
+            await leave_word(path, self._fleet, overdue, self._up)
         self._progress = Progress(run=progress.run)
         await self._save()
         self._say(f"{len(self._back)} restarted" + f"; passed over {some(passed)}" * bool(passed))
@@ -156,6 +166,8 @@ class Roll:
         fleet = self._fleet
         secrets = zlib.crc32(b"".join(Credentials(fleet.secret_file, fleet.other_secret_files).derived()))
         fresh = Progress(by_whom(), fleet.edition, starts, going, last.run + 1, not chosen, secrets)
+        fresh.of_model = any(status.outdated for status in self._up.values())
+        fresh.of_model |= last.of_model and last.edition == fresh.edition
         unfinished = last.of_all and any(self._start(name) in (start, None) for name, start in last.starts.items())
         if afresh or chosen or not unfinished or (last.edition, last.secrets) != (fresh.edition, fresh.secrets):
             return fresh

@@ -8,14 +8,10 @@ from draftcell.admin.causes import some
 from draftcell.admin.client import AdminClient, answering
 from draftcell.cli.apply import apply_file
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
-from draftcell.cli.reload import reload_all
+from draftcell.cli.overdue import leave_word
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll
 from draftcell.editions.current import current_fleet
-from draftcell.editions.edition import FleetFile, next_edition
-from draftcell.editions.shelf import Shelf
-from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
-from draftcell.records.client import opened_for_command
 from draftcell.settings import Fleet
 
 MOST_ROLLS = 3  # since a server that crashes in its turn comes back with the old model
@@ -64,27 +60,13 @@ async def _switch(path: Path, fleet: Fleet, without: list[str], timeout_s: float
         print(f"[{engine}] runs on {some([name for name, status in running.items() if status.engine == engine])}")
     done = {name for name, status in running.items() if status.edition == fleet.edition and not status.outdated}
     left = [name for name in fleet.ring if name not in (*done, *without)]
+    if left:
+        await leave_word(path, fleet, left, running)
     if drained := [name for name in left if name in running and running[name].draining]:
-        print(f"{some(drained)} will change at the next start, since a drained server is passed over", file=sys.stderr)
+        print(f"{some(drained)} will change when the drain ends, since it was passed over", file=sys.stderr)
     if absent := [name for name in left if name not in drained]:
-        await _leave_word(path, fleet, absent)
         print(f"{some(absent)} did not answer; each changes by itself when it starts or returns", file=sys.stderr)
     return ONLY_ABSENT if left else 0
-
-
-async def _leave_word(path: Path, fleet: Fleet, absent: list[str]) -> None:
-    """One that is only paused or cut off never starts again, and could not tell this from an edit that must wait."""
-    async with opened_for_command(fleet.records) as store:
-        found = await (shelf := Shelf(store, fleet)).read()
-        last = found.edition if found.sealed.id == fleet.edition else None
-        if last and {*absent} <= {*last.overdue}:
-            return
-        if not (last and await shelf.write(found, edition := next_edition(last.settings, [last], absent))):
-            raise UserError("the record store's settings changed meanwhile, so run this again")
-    file = FleetFile(path)
-    if file.base == last.id and (trouble := file.note_base(edition.id)):
-        print(trouble, file=sys.stderr)
-    await reload_all(fleet, [server for server in fleet.servers if server.name not in absent])
 
 
 async def _running(fleet: Fleet) -> dict[str, ServerStatus]:

@@ -28,7 +28,7 @@ class Edition(Struct, frozen=True):
     id: str = ""  # none for a fleet file that has not been applied, which every edition follows
     past: tuple[str, ...] = ()
     made: str = ""  # by whom, and when
-    overdue: tuple[str, ...] = ()  # servers that `switch-model` could not restart, and which do that themselves
+    overdue: tuple[str, ...] = ()  # servers that a change of model passed over, and which restart by themselves
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)

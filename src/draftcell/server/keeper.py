@@ -31,6 +31,7 @@ from draftcell.server.store_copy import StoreCopy
 from draftcell.settings import Fleet, ServerSettings
 
 JOIN_EVERY_S = 2.0
+DRAIN_EVERY_S = 0.1
 MOST_ASKED = 2  # other servers, for an edition
 
 Order = Literal["settings", "check", "take", "reload", "restart", "catch up", "stay"]
@@ -42,6 +43,8 @@ class Keeper:
 
     def __init__(self, launch: Launch, signals: Signals) -> None:
         self.running = False
+        self.draining: Callable[[], bool] = bool
+        self.drained: Callable[[], bool] = bool
         self._launch, self._name, self._signals = launch, launch.name, signals
         self._path = launch.data / FILE_NAME
         self._file, kept = FleetFile(launch.fleet_file), kept_edition(launch.data)
@@ -95,25 +98,38 @@ class Keeper:
         self._outdated = config.model != config.fleet.model_of(self._name)
         self._attached.set()
 
-    def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> asyncio.Task[None]:
+    def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> list[asyncio.Task[None]]:
         """Call once the start is over."""
         self._reload, self.running = reload, True
-        return asyncio.create_task(self._follow())
+        return [asyncio.create_task(self._follow()), asyncio.create_task(self._follow_drain())]
 
     async def _follow(self) -> None:
-        first, interrupted = True, self._outdated  # in a change of model, in which it must await its turn
+        idle = not self._outdated  # it holds nothing yet, and has no turn to await in a change of model
         while True:
             async with self._one_at_a_time:
                 self._news.clear()
                 with suppress(UserError):  # it is a concern
                     self._postponed = await self._look() or ""
-                await self._keep()
-            missed = self._outdated and self._name in self._edition.overdue if interrupted else self._pending
-            if first and missed and not self._unkept:  # an edition or its turn, and it holds nothing yet
-                self._signals.restart()
-            first = False
+                await self._settle(restart=idle and bool(self._pending))
+            idle = False
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._news.wait(), LOOK_EVERY_S * random.uniform(0.5, 1.5))
+
+    async def _follow_drain(self) -> None:
+        """In a change of model, a drain decides which model the next start loads, and when that is."""
+        before = False, False
+        while True:
+            await asyncio.sleep(DRAIN_EVERY_S)
+            if before != (before := (self.draining(), self.draining() and self.drained())) and self._outdated:
+                async with self._one_at_a_time:
+                    await self._settle()
+
+    async def _settle(self, restart: bool = False) -> None:
+        """A restart would end a drain, so one that is overdue waits for that."""
+        await self._keep()
+        overdue = self._outdated and self._name in self._edition.overdue and not self.draining()
+        if (restart or overdue) and not self._unkept:
+            self._signals.restart()
 
     def concerns(self) -> Iterator[Concern]:
         unsealed = self._edition.id and "the record store's settings await its new secrets" * self._copy.resealing
@@ -167,8 +183,10 @@ class Keeper:
         await self._attached.wait()
         fleet = self._file.fleet(self._edition)
         servers = [*filter(None, map(fleet.server, question.servers))][:MOST_ASKED]
+        rivals = [*filter(None, map(fleet.server, self._rivals(question)))]
+        servers += random.sample(rivals, min(len(rivals), MOST_ASKED))
         asked = [asyncio.create_task(self._ask(fleet, server)) for server in servers]
-        if question.servers or question.store:
+        if question.servers or rivals or question.store:
             asked.append(asyncio.create_task(self._ask(fleet, None)))
         for answer in asyncio.as_completed(asked):
             if self._learn(await answer):
@@ -178,7 +196,10 @@ class Keeper:
             task.cancel()
         with suppress(UserError):  # it becomes a concern, as the whole edition is tried
             await self._later.enforce()
-        return Progress(self._later.obeyed, stuck=bool(self._problem))
+        return Progress(self._later.obeyed, bool(self._problem), self._rivals(question))
+
+    def _rivals(self, question: Question) -> list[str]:
+        return [name for name, edition in question.others.items() if not self._later.knows(edition)]
 
     async def _ask(self, fleet: Fleet, server: ServerSettings | None) -> Edition | None:
         """For the edition of that server, or of the store."""
@@ -250,18 +271,18 @@ class Keeper:
         if self._copy.resealing and self._learn(await self._copy.mend(edition)):
             self._news.set()
         moved = me and address(me) != address(self._config.server)  # so no command could reach it now
-        if pending and (moved or (pending == "model" and self._name in edition.overdue)) and not self._unkept:
-            self._signals.restart()
+        await self._settle(restart=bool(pending and moved))
         return later
 
     async def _keep(self) -> None:
         config, outgoing = self._config, OutgoingFile(self._launch.data)
+        needed = self._outdated and not (self.draining() and self.drained())  # by some reply, perhaps
         try:
-            if self._outdated and not config.server.disk_only:  # first, or a start could find only the new model
+            if needed and not config.server.disk_only:  # first, or a start could find only the new model
                 await asyncio.to_thread(outgoing.keep, Outgoing(config.model, config.pilot))
             if await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
                 await asyncio.to_thread(write_durably, self._path, pack(self._edition))
-            if not self._outdated:
+            if not needed:
                 await asyncio.to_thread(outgoing.drop)
             await self._later.keep()
             self._unkept = ""

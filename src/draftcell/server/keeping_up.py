@@ -5,7 +5,6 @@ be done, or the rest of the edition cannot be taken, the node leaves its cells t
 """
 
 import asyncio
-from collections import Counter
 from math import inf
 from time import monotonic
 
@@ -18,7 +17,6 @@ from draftcell.server.later import Progress, Question
 
 SOONEST_S, SLOWEST_S = 0.1, 2.0  # between two questions
 STUCK_S = 3.0
-RIVAL_TRIES = 8  # a server that has just started may not answer yet. Requests wait only for the first.
 OUT_OF_TOUCH_S = probes.EVERY_S + 1.5
 
 
@@ -33,8 +31,9 @@ class KeepingUp:
         self._store_due = False
         self._starting = False  # every server may have been down for an edit, and then only the store knows of it
         self._down_since = inf
-        self._rivals = Counter[str]()  # how many more times each server with a rival edition is to be asked
-        node.editions.on_news, node.editions.on_rival = self._review, self._hear_rival
+        self._others: dict[str, str] = {}  # by server: an edition that the keeper has yet to look at
+        self._looked_at: set[str] = set()  # requests wait for one look only, or two rivals could stop each other
+        node.editions.on_news, node.editions.on_other = self._review, self._hear_other
 
     def start(self) -> asyncio.Task[None]:
         task = asyncio.create_task(self._run())
@@ -46,17 +45,18 @@ class KeepingUp:
         while True:
             await self._wanted.wait()
             self._wanted.clear()
-            rivals = [name for name, _ in self._rivals.most_common()]
-            question = Question(self._editions.ahead_of(self._progress.obeyed) + rivals, self._store_due)
+            question = Question(self._editions.ahead_of(self._progress.obeyed), self._store_due, dict(self._others))
             self._store_due = False
             answer = await self._obey("catch up", msgspec.json.encode(question))
             self._progress = msgspec.json.decode(answer, type=Progress)
             self._starting &= not question.store
-            self._rivals -= Counter(rivals)
+            self._looked_at.update(question.others.values())
+            self._others = dict(self._others.items() - question.others.items())
+            self._editions.compare_again(self._progress.rivals)
             self._review()
-            if self._lacking or self._rivals:
+            if unfinished := self._lacking or self._progress.rivals:
                 await self._rest(pause_s)
-            pause_s = min(2 * pause_s, SLOWEST_S) if self._lacking or self._rivals else SOONEST_S
+            pause_s = min(2 * pause_s, SLOWEST_S) if unfinished else SOONEST_S
 
     @property
     def _lacking(self) -> bool:
@@ -67,7 +67,7 @@ class KeepingUp:
         """Unless requests begin to wait."""
         was_since = self._down_since
         for _ in range(round(seconds / SOONEST_S)):
-            if self._down_since == was_since and (self._lacking or self._rivals):
+            if self._down_since == was_since and (self._lacking or self._progress.rivals):
                 await asyncio.sleep(SOONEST_S)
                 self._review()
 
@@ -80,18 +80,19 @@ class KeepingUp:
             self._wanted.set()
             self._review()
 
-    def _hear_rival(self, name: str) -> None:
-        self._rivals[name] = RIVAL_TRIES
+    def _hear_other(self, name: str, edition: str) -> None:
+        self._others[name] = edition
         self._review()
 
     def _review(self) -> None:
         resources, barrier, now = self._resources, self._resources.listener.barrier, monotonic()
-        if self._starting or RIVAL_TRIES in self._rivals.values() or self._editions.ahead_of(self._progress.obeyed):
+        unseen = not self._looked_at.issuperset(self._others.values())
+        if self._starting or unseen or self._editions.ahead_of(self._progress.obeyed):
             barrier.down, self._down_since = True, min(self._down_since, now)
         elif barrier.down:
             self._down_since = inf
             barrier.lift()
         resources.behind = bool(self._editions.ahead_of(self._editions.number))
         resources.stuck = self._lacking and (self._progress.stuck or now > self._down_since + STUCK_S)
-        if self._lacking or self._rivals:
+        if self._lacking or self._others:
             self._wanted.set()

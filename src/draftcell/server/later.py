@@ -25,11 +25,13 @@ class Question(Struct):
 
     servers: list[str]  # that say that they have a later one
     store: bool  # it answers, after a time in which it did not
+    others: dict[str, str] = {}  # by server: the id of its edition, which is an earlier one or a rival
 
 
 class Progress(Struct):
     obeyed: int  # the number of the latest edition whose denials are in force
     stuck: bool  # it has tried to take one, and cannot
+    rivals: list[str] = []  # those of the `others` whose editions it still lacks
 
 
 class LaterEditions:
@@ -60,12 +62,14 @@ class LaterEditions:
 
     def add(self, edition: Edition) -> bool:
         """True if it is news. Raises `UserError` if it makes no sense beside this machine's own keys."""
-        known = [self._taken, *self._known]
-        if not edition.id or any(edition.id == each.id or each.follows(edition) for each in known):
+        if not edition.id or self.knows(edition.id):
             return False
         self._file.fleet(edition)
         self._known = sorted(latest([*self._known, edition]), key=lambda each: -edition_number(each.id))
         return True
+
+    def knows(self, edition: str) -> bool:
+        return any(edition == each.id or edition in each.past for each in (self._taken, *self._known))
 
     @property
     def next(self) -> Edition | None:

@@ -115,7 +115,9 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
             reloader.open_directory()
         crowding = follow_crowding([phones.pid], list, partial(setattr, node, "crowded"))
         stack.callback(asyncio.create_task(crowding).cancel)
-        stack.callback(keeper.follow(reloader.reload).cancel)
+        keeper.draining, keeper.drained = lambda: node.resources.draining, node.drained
+        for task in keeper.follow(reloader.reload):
+            stack.callback(task.cancel)
         # Last, since whoever is told that it serves must find the phones' port open.
         await stack.enter_async_context(admin_port(app, config.host, config.server.admin_port, config.security))
         job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(config.server)}"

@@ -58,6 +58,9 @@ class Crew:
     def drain(self, stopping: bool = False) -> None:
         self.ending, self.stopping = True, self.stopping or stopping
 
+    def draining(self) -> bool:
+        return any(life.standing.draining for life in self.lives)
+
     def drained(self) -> bool:
         return all(life.drained for life in self.lives)
 
@@ -94,6 +97,8 @@ class Crew:
                 life.silent_s = 0.0
         if self.ending:
             self.tell("drain", self.stopping)
+        elif self.draining():
+            self.tell("report")
 
     async def stop(self) -> None:
         """Call once nothing keeps them any more."""

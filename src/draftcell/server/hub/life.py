@@ -43,7 +43,7 @@ class Life:
         self.briefed = self.outdated = False
         self.standing = Standing()
         self.coming: dict[bytes, Request] = {}  # the replies that it may have to take over
-        self.drained = self.running_out = False  # once the server is stopping
+        self.drained = self.running_out = False  # in a drain
         self.silent_s = 0.0  # while the parent itself was running
         self._parent = parent
         self._questions = Channel(calls)
@@ -126,11 +126,8 @@ class Calls:
         self._life.silent_s = 0.0
         self._life.channel.tell("adopt", self._parent.owner.terms(self._life.number, demand))
 
-    def stands(self, standing: Standing) -> None:
-        self._life.standing = standing
-
-    def draining(self, drained: bool, running_out: bool) -> None:
-        self._life.drained, self._life.running_out = drained, running_out
+    def stands(self, standing: Standing, drained: bool, running_out: bool) -> None:
+        self._life.standing, self._life.drained, self._life.running_out = standing, drained, running_out
 
     def has_keys(self, keys: KeysInUse) -> None:
         self._parent.take_keys(keys)

@@ -93,7 +93,9 @@ class Parent:
         await asyncio.gather(*(front.publish(self._fleet, texts) for front in self.fronts))
         self.published = True
         self.crew.tell("published", self.fronts[0].files)
-        stack.callback(self.keeper.follow(self.reload).cancel)
+        self.keeper.draining, self.keeper.drained = self.crew.draining, self.crew.drained
+        for task in self.keeper.follow(self.reload):
+            stack.callback(task.cancel)
         port_of_admin = admin_port(parent_app(self), config.host, config.server.admin_port, config.security)
         await stack.enter_async_context(port_of_admin)
         url = self._fleet.phone_url(config.server)

@@ -117,7 +117,7 @@ class Worker:
         self._node = process.start_node(config, clock, holdings, self._obey, stack, None, (brief.workers, brief.number))
         self._reloader = process.follow_files(config, self._node, store, parent, stack)
         self._node.succeed(brief.standing)
-        self._report()
+        self.report()
 
     async def open(self) -> None:
         """Take phones, and the operator's calls that the parent passes on."""
@@ -141,14 +141,18 @@ class Worker:
 
     def drain(self, stopping: bool) -> None:
         self._node.drain(stopping)
-        self.channel.tell("draining", self._node.drained(), self._node.running_out())
+        self.report()
+
+    def report(self) -> None:
+        node, draining = self._node, self._node.resources.draining
+        self.channel.tell("stands", node.standing, draining and node.drained(), draining and node.running_out())
 
     def stop(self) -> None:
         self.stopped.set()
 
     async def reload(self, fleet: Fleet) -> str:
         later = await self._reloader.reload(fleet)
-        self._report()
+        self.report()
         return later
 
     async def deny(self, denials: Denials) -> None:
@@ -190,15 +194,12 @@ class Worker:
             self._opening.add(task := asyncio.create_task(opening))
             task.add_done_callback(self._opening.discard)
 
-    def _report(self) -> None:
-        self.channel.tell("stands", self._node.standing)
-
     @web.middleware
     async def _reporting(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             return await handler(request)
         finally:
-            self._report()
+            self.report()
 
     def _reader(self, model: ModelSettings) -> RequestReader:
         if model.name == STAND_IN:  # which has nothing to load
