@@ -3,6 +3,10 @@
 const MARK = "\ufdd2";
 const LOOK_AGAIN_MS = 1500;
 
+const MARKED = new RegExp(`${MARK}[0-9a-f]{24}(?:[0-9a-f]{8})?`, "g");
+
+export const marksIn = (text) => [...new Set(text.match(MARKED))].join("");
+
 function noticeOf({ version, text, tools }) {
   const spelled = text ?? MARK + version;
   return Object.freeze({

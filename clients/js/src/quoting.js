@@ -1,5 +1,5 @@
 // Asking without uploading text that the cell has: its named prefixes, and this phone's earlier turns and replies.
-import { Noticeboard } from "./noticeboard.js";
+import { marksIn, Noticeboard } from "./noticeboard.js";
 
 const SESSIONS_KEPT = 8;
 const MOST_QUOTES = 8;
@@ -77,7 +77,8 @@ export class Quoter {
       Object.assign(request, { prefix: [], decoding: { top_p, top_k, min_tokens, ignore_eos, grammar } });
     }
     if (passages.length === 0) return { type: "Ask", request };
-    return { type: "Compose", request, version: this.prefixes.version, passages };
+    const marks = passages.some((passage) => passage?.[0] === BLOCKS) && marksIn([...prefix, prompt].join(""));
+    return { type: "Compose", request, version: this.prefixes.version, passages, ...(marks && { marks }) };
   }
 
   #passages(blocks, names, earlier) {

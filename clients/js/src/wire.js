@@ -85,7 +85,7 @@ const MESSAGES = [
   ],
   [4, "Alive", { stamp: countOrNil, held_ms: count }, { lost: bool }],
   [5, "Leave", {}],
-  [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH],
+  [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH, { marks: str }],
   [9, "Find", { version: count, station: str, credential: str }],
   [10, "Enquire", { serial: count }],
   [11, "Look", { text: bool }],
@@ -123,7 +123,7 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 export function encode(message) {
   const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
-  return encoder.encode([tag, ...write(message)]);
+  return encoder.encode([tag, ...write("marks" in message ? { vouch: 0, ...message } : message)]);
 }
 
 const [FOLLOWS, SHAPED, TOKENS] = [1 << 14, 1 << 13, 1 << 16];

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { HashDrafter, hashTarget, Phone } from "../src/index.js";
 import { Quoter } from "../src/quoting.js";
+import { decode, encode } from "../src/wire.js";
 import { Script, settle } from "./script.js";
 
 const [A, B] = ["ws://a", "ws://b"];
@@ -553,4 +554,14 @@ test("a look at the notice leaves an ask that is waiting for the share", (t) => 
 test("a token that no server would read is refused", () => {
   const options = { servers: [A], credential: "a".repeat(8193), WebSocket: class {} };
   assert.throws(() => new Phone(options), { code: "bad_request" });
+});
+
+test("a quotation names the notices that it hides, so that they do not expire", () => {
+  const [quoter, mark] = [new Quoter(null), `\ufdd2${"ab".repeat(16)}`];
+  quoter.remember(new Uint8Array(12), { prefix: [], prompt: `${mark} ${mark}` }, []);
+  const request = { prefix: [`${mark} ${mark}`], prompt: "And?", seed: 1, maxTokens: 5, temperature: 1, stop: [] };
+  for (const vouched of [{}, { vouch: 7 }]) {
+    const { marks, vouch } = decode(encode({ ticket: 1, ...vouched, ...quoter.ask(request, 0) }));
+    assert.deepEqual({ marks, vouch }, { marks: mark, vouch: 0, ...vouched });
+  }
 });

@@ -12,6 +12,7 @@ from draftcell.client.noticeboard import Noticeboard
 from draftcell.models.chats import common_length
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_QUOTES
+from draftcell.protocol.marks import MARKED
 from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said
 
 SESSIONS_KEPT = 8
@@ -62,7 +63,9 @@ class Quoter:
         if prompt is not None:
             passages.pop()
         rest = replace(request, prompt=prompt or "", prefix=())
-        return Compose(ticket, rest, self.prefixes.version, passages) if passages else Ask(ticket, rest)
+        quotes = any(isinstance(passage, Blocks) for passage in passages)
+        marks = "".join(dict.fromkeys(mark[0] for mark in MARKED.finditer(request.text))) if quotes else ""
+        return Compose(ticket, rest, self.prefixes.version, passages, marks=marks) if passages else Ask(ticket, rest)
 
     def _within(self, secret: bytes) -> list[Earlier]:
         return [each for each in self.earlier if each.secret == secret]

@@ -195,11 +195,15 @@ class Said(Struct, array_like=True, tag=2):
 Passage = str | Named | Blocks | Said | None  # None ends a block
 
 
-class Compose(Ask, tag=8):
-    """An ask whose prefix, and the start of its prompt, are put together from passages."""
-
+class _Passages(Ask, tag=8):
     version: int  # of the named prefixes
     passages: Annotated[list[Passage], Meta(max_length=limits.MAX_PASSAGES)]
+
+
+class Compose(_Passages, kw_only=True):
+    """An ask whose prefix, and the start of its prompt, are put together from passages."""
+
+    marks: str = ""  # of the notices in the blocks that it quotes, which are still in use
 
 
 class Resume(Vouching, tag=2):
@@ -413,6 +417,8 @@ def _fields(message: Vouching | Status) -> tuple[object, ...]:
     fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
     if isinstance(message, Status):
         fields = fields[:-1] if message.notice else fields[:-2]
+    elif isinstance(message, Compose) and not message.marks:
+        fields = fields[:-1]
     return fields if fields[-1] else fields[:-1]
 
 
