@@ -29,6 +29,7 @@ class Fleet:
         )
         self.store.lines, self.began_short, self.lengthened = {}, False, False
         self.judge = Judge(self.servers)
+        self.arrived = set()  # the departures that were taken. One of the two cells is supposed to remember each.
         self.see, self.site, self.dates = self.judge.seen.add, site, dates
 
     def running(self, seats):
@@ -417,7 +418,8 @@ class Fleet:
         if term.lead.doubt and left[0] != term.line and not (aged or self.broken("doubt-never-took")):
             return self.wait(term, key, ask, ALL)
         marks = term.folder.gone[key] if (key, ask.text) in term.folder.waits else term.folder.marks
-        return left[1] >= marks.get(left[0], 0) or self.broken("expired-never-took")
+        arrived = (row.born, left) in self.arrived or self.broken("unreported-expires")
+        return left[1] >= marks.get(left[0], 0) or not arrived or self.broken("expired-never-took")
 
     def fetch(self, term, source, key, ask):
         """The copy to go on from, or ERROR if it has expired. One that was handed on counts only if nobody took it."""
@@ -451,7 +453,7 @@ class Fleet:
         judge, replaced, now = self.judge, False, self.judge.served[term.cell]
         if not self.write(term, first) and not self.broken("unconfirmed"):
             return None
-        row = term.folder.rows.get(key)
+        row, arrival = term.folder.rows.get(key), None
         if row and row.text and now - judge.asked[key, term.cell] > R + 2 and now - term.since > 2 * R + 4:
             judge.fail("overdue")
         judge.asked[key, term.cell] = now
@@ -485,9 +487,12 @@ class Fleet:
                     row = carried
                 replaced, moves = row is carried, max(carried.moves, ours.moves if ours else 0) + 1
                 row = row._replace(moves=moves, left=None)
-                judge.taken[row.born] = term.cell, now + self.retention(term.folder)
+                arrival = carried.born, carried.left
         if not (why := self.clear(term, key, ask, row)):
             return self.wait(term, key, ask, second)
+        if arrival:
+            self.arrived.add(arrival)
+            judge.taken[row.born] = term.cell, now + self.retention(term.folder)
         if not row and why == "the line's age" and key in term.inherited and self.write(term):
             judge.bury(term.cell, key, self.unique())
         if not begins(row and row.text, ask.text):
