@@ -1,6 +1,6 @@
 # A question that waited out a pause ended a reply that had never moved
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of [the fix to moves](copy-left-by-a-move.md), at a80451e8. That fix caused it.
 
@@ -14,13 +14,25 @@ They answered the question in their socket, and saved a departure with its old s
 
 ## The fix
 
-A departure names the one question whose answer carried the copy. A server remembers the last 100,000 questions that it gave up, and so knows that it never took those replies.
+The first fix had a server remember the questions that it gave up. That list is in memory, and a later tester lost the reply again by also restarting the other cell's primary.
+
+A reply now counts as expired in the other cell only if it is known to have arrived there. That cell reports each reply once it has saved it, and the first cell saves the report with its departure.
+The server that took the reply also remembers that, in case the report is lost.
+
+## Options that lost
+
+Both were weighed by reasoning.
+
+- Answer no question that may have lain through a stall. That misses a cell which answers in time, and loses power before the answer arrives.
+- Save the questions that were given up. An outage has no bound, so they could never be dropped, and a crash can come before the write.
 
 ## What it cost
 
-A few megabytes a cell at most. The list is in memory, so if the other cell has also changed servers, the stamp still decides, and the rider gets `unknown_session`. A later tester showed that on real servers, where 0.5.0 keeps the reply, and that case of the test is expected to fail.
-Left to try: save the list with the cell's waits, or answer no question that may have lain in a socket through a stall.
+Each move takes one more message to the first cell's candidates, and one small write there. The rider waits for neither. They were not timed. The two lists take a few megabytes a cell at most.
 
-## The test
+If the first cell stops between its answer and the report for a whole retention, and the other cell changes servers, nobody knows that the reply arrived. The first cell then serves its copy, which has not had its retention.
+A phone that was shown more gets `position_not_saved`.
 
-`test_a_question_that_waits_out_a_pause_costs_no_reply` in `tests/sim/test_trails.py`. The model's moves are single steps, so it has no late question and was not changed.
+## The tests
+
+In `tests/sim/test_trails.py`: `test_a_question_that_waits_out_a_pause_costs_no_reply`, and the two before it. The model has the mutant `unreported-expires`.

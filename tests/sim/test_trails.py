@@ -171,10 +171,28 @@ def test_an_unmarked_copy_is_not_served_for_a_reply_that_its_last_cell_lacks():
     assert resume(Probe(sim), early, from_cell=4).wait_for(wire.Error).code == "unknown_session"
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="stale-question-ended-a-reply.md")
+@pytest.mark.parametrize("forgotten_by", [0, 4])
+def test_either_cell_can_tell_that_an_expired_reply_had_arrived(forgotten_by, monkeypatch):
+    if forgotten_by == 0:
+        monkeypatch.setattr(Departures, "taken", lambda *_: None)
+    sim, early = expired_only_in_its_last_cell()
+    sim.primary(forgotten_by).node.cells[forgotten_by].context.taken.clear()  # as after a failover
+    assert resume(Probe(sim), early).wait_for(wire.Error).code == "unknown_session"
 
 
-@pytest.mark.parametrize("crash", [False, pytest.param(True, marks=FORGOTTEN)])
+def test_an_answer_that_is_lost_just_before_a_long_outage_costs_no_reply():
+    sim = fleet(retention_s=15)
+    early = never_taken(sim)
+    starts = [sim.faults.kill(sim.machines[name]) for name in WEST]
+    sim.faults.kill(sim.primary(4))()
+    sim.run_for(20)
+    for start in starts:
+        start()
+    sim.run_for(5)
+    visit(sim, 0, early, from_cell=None)
+
+
+@pytest.mark.parametrize("crash", [False, True])
 def test_a_question_that_waits_out_a_pause_costs_no_reply(crash):
     sim = fleet(retention_s=15)
     early = leave(sim, begin(sim))

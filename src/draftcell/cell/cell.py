@@ -256,6 +256,8 @@ class Cell:
             service.engines.reminded(message.engine, sender.name, now)
         elif service is not None and isinstance(message, Stock):
             service.scheduler.placement.stocked(sender.name, message)
+        elif service is not None and isinstance(message, peer.Taken):
+            self._departures.taken(message, service)
         elif service is not None and isinstance(message, peer.Fetched):
             if message.host not in ("", self.context.me.name):
                 service.scheduler.placement.cached_at[message.session] = Cached(message.host, now)

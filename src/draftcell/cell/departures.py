@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.seating.trail import Fate, fate
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched
+from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Taken
 from draftcell.protocol.phone import Resume
 from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
@@ -70,7 +70,7 @@ class Departures:
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
         elif session is not None:
             left = session.left
-            again = left and (left.cell, left.stamp, left.migration) == (fetch.for_cell, fetch.clock, fetch.migration)
+            again = left and left.question == (fetch.for_cell, fetch.clock, fetch.migration)
             if left not in (None, fetch.untaken) and not again:  # a question may come by several ways
                 answer.left = session.left
             else:
@@ -83,6 +83,16 @@ class Departures:
                     session.left = Departure(fetch.for_cell, fetch.clock, *copy, fetch.migration, fetch.had)
             service.scheduler.touch(session)
         return answer
+
+    def taken(self, report: Taken, service: Service) -> None:
+        """A copy that may be short gets no new rank, so it goes without the report."""
+        primary, session = service.primary, service.primary.table.get(report.session)
+        usable = session is not None and service.session_manager.ready and primary.doubt.whole(session)
+        if usable and session and session.left and session.left.question == report.question:
+            session.left, session.rank = replace(session.left, taken=True), primary.next_rank(session.rank)
+            primary.table.hold(session.id)
+            service.scheduler.outbox.add_piece(session.piece(len(session.tokens)))
+            service.scheduler.outbox.flush_soon(self._context.clock.time())
 
     def carry(self, answer: Fetched, asker: str, cell: int) -> None:
         self._context.send(asker, replace(answer, cell=cell, onward=None))

@@ -137,6 +137,12 @@ class Departure(Struct, array_like=True, frozen=True, gc=False):
     rank: Rank  # which tells it from any other time that the copy was handed on
     migration: int = 0  # the one `Fetch` whose answer has the copy
     had: Count = 0  # as in that `Fetch`
+    taken: bool = False  # that cell has said so
+
+    @property
+    def question(self) -> tuple[int, int, int]:
+        """Tells its `Fetch` from every other."""
+        return self.cell, self.stamp, self.migration
 
 
 class Piece(Struct, array_like=True, gc=False):
@@ -441,6 +447,13 @@ class Fetched(Message):
     untaken: bool = False  # this cell never took it `after` that departure, and now never will
 
 
+class Taken(Message):
+    """Another cell has saved the reply that it fetched."""
+
+    session: bytes
+    question: tuple[Count, Stamp, int]  # as in `Departure`
+
+
 class Reminder(Message):
     """The sender has been checking the cell's replies of that engine (`cell.reminders`)."""
 
@@ -460,6 +473,7 @@ PeerMessage = (
     | Witness
     | Fetch
     | Fetched
+    | Taken
     | Reminder
     | AboutLending
     | ErasureNews

@@ -38,6 +38,7 @@ class Context:
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
     barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
     unanswered: dict[int, int] = field(default_factory=dict)  # fetches that it gave up, with their stamps
+    taken: dict[int, int] = field(default_factory=dict)  # and those whose replies it took
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
     rival: Record | None = None  # the last that deposed this process. Only one server may know it.

@@ -12,14 +12,14 @@ from math import inf
 from msgspec.structs import replace
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Piece
+from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Piece, Taken
 from draftcell.protocol.phone import Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
 
-UNANSWERED_KEPT = 100_000
+FETCHES_KEPT = 100_000  # of those that were given up, and of those that were taken
 
 
 def _overrules(resume: Resume, theirs: Piece, ours: Session) -> bool:
@@ -51,6 +51,12 @@ class Migration:
     @property
     def owner(self) -> str:
         return OPERATOR if self.ask else self.connection.phone
+
+
+def _remember(fetches: dict[int, int], number: int, stamp: int) -> None:
+    fetches[number] = stamp
+    if len(fetches) > FETCHES_KEPT:
+        del fetches[next(iter(fetches))]
 
 
 class Migrations:
@@ -127,9 +133,18 @@ class Migrations:
     def cancel(self, connection: PhoneConnection) -> None:
         if (migration := self._by_connection.pop(connection, None)) is not None:
             del self._migrations[migration.number]
-            (unanswered := self._context.unanswered)[migration.number] = migration.stamp
-            if len(unanswered) > UNANSWERED_KEPT:
-                del unanswered[next(iter(unanswered))]
+            _remember(self._context.unanswered, migration.number, migration.stamp)
+
+    def taking(self, migration: Migration) -> Callable[[], None]:
+        """Returns the report, to be sent once the reply is saved here."""
+        _remember(self._context.taken, migration.number, migration.stamp)
+        report = Taken(migration.cell, migration.resume.session, (self.cell, migration.stamp, migration.number))
+
+        def send() -> None:
+            for name in self._holders(report.cell):
+                self._context.send(name, report)
+
+        return send
 
     def answered(self, fetched: Fetched) -> Migration | None:
         """The migration, if this answer settles it."""

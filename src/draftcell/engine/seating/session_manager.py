@@ -347,6 +347,8 @@ class SessionManager:
             piece.touched, piece.rank = table.clock, self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))
             table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
+            if not theirs.left:  # or it is this cell's own copy, which nobody took
+                self._scheduler.outbox.when_saved(self.migrations.taking(migration))
             self.adopted(Adopted([piece], replaced), now)
         if (session := table.get(resume.session)) is not None:
             connection.account.moved_in(session, now)

@@ -6,6 +6,9 @@ move, so the trail never runs in a circle.
 
 A rider may turn back, or an answer be lost, before the other cell has taken the reply. Only that cell can tell, and it
 gives up its claim as it says so. The copy that was left behind is then whole again.
+
+The first cell may stand still for longer than the other keeps anything. So a cell reports each reply that it takes, and
+a reply counts as expired there only if one of the two knows that it arrived.
 """
 
 from enum import Enum, auto
@@ -22,7 +25,7 @@ class Fate(Enum):
 
     TAKEN = auto()  # that cell's copy is the later one
     UNTAKEN = auto()
-    EXPIRED = auto()  # or it would have, if it had been taken
+    EXPIRED = auto()  # after it was taken
     UNKNOWN = auto()  # a missing server may have taken it
 
 
@@ -43,6 +46,6 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure) -> Fate
     named = request.session, owner(phone), request.position, request.text_hash
     own = (each for each in table.waits if (each.session, each.owner, each.position, each.text_hash) == named)
     marks = next((waits.gone_before(table.waits, wait) for wait in own), table.marks)
-    if not lines.expired(left.stamp, marks):
+    if not (lines.expired(left.stamp, marks) and (left.taken or primary.taken.get(left.migration) == left.stamp)):
         return Fate.UNTAKEN
     return Fate.EXPIRED if copy is None or copy.left else Fate.TAKEN
