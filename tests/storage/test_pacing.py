@@ -7,8 +7,8 @@ from contextlib import aclosing, asynccontextmanager, suppress
 import pytest
 from aiohttp import web
 from client.stub_cell import in_loop
-from storage.test_reaching_etcd import EMPTY, member
-from storage.test_records import Client, FailedError, store
+from storage.test_reaching_etcd import EMPTY
+from storage.test_records import Client, FailedError, member, store
 
 from draftcell.settings import RecordSettings
 

@@ -4,13 +4,13 @@ import asyncio
 import json
 import socket
 import threading
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
 
 import pytest
 from aiohttp import web
 from client.stub_cell import in_loop
 from msgspec.structs import replace
-from storage.test_records import closing_store
+from storage.test_records import closing_store, member
 from tools import need
 
 from draftcell.errors import UserError
@@ -22,17 +22,6 @@ from draftcell.records.store import StoreError
 from draftcell.settings import RecordSettings
 
 EMPTY = {"header": {"cluster_id": "1"}, "responses": [{}, {}]}
-
-
-@asynccontextmanager
-async def member(handle):
-    runner = web.ServerRunner(web.Server(handle))
-    await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0).start()
-    try:
-        yield runner.addresses[0][1]
-    finally:
-        await runner.cleanup()
 
 
 @pytest.mark.parametrize(

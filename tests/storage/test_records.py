@@ -328,6 +328,27 @@ def test_a_probe_changes_nothing(kind, tmp_path):
 
 
 @asynccontextmanager
+async def member(handle):
+    """Stands in for an etcd member, and refuses what that does before it looks at a call."""
+
+    async def serve(request):
+        if "Grpc-Timeout" in request.headers:
+            return web.Response(status=400, text="invalid grpc-timeout")
+        if "Expect" in request.headers:
+            (refusal := web.Response(status=417)).force_close()
+            return refusal
+        return await handle(request)
+
+    runner = web.ServerRunner(web.Server(serve))
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    try:
+        yield runner.addresses[0][1]
+    finally:
+        await runner.cleanup()
+
+
+@asynccontextmanager
 async def meddler(url, meddle):
     """A way to etcd on which `meddle(forward)` decides what becomes of each write."""
 
@@ -340,13 +361,8 @@ async def meddler(url, meddle):
 
         return await (meddle(forward) if b"request_put" in body else forward())
 
-    runner = web.ServerRunner(web.Server(handle))
-    await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0).start()
-    try:
-        yield f"http://127.0.0.1:{runner.addresses[0][1]}"
-    finally:
-        await runner.cleanup()
+    async with member(handle) as port:
+        yield f"http://127.0.0.1:{port}"
 
 
 def test_a_retried_swap_is_never_a_clean_false_and_never_lands_twice(tmp_path):

@@ -3,6 +3,7 @@
 A restore can take 0.2 s and keep the cluster's id, so neither timers nor ids show it. But it stops every member, and so
 ends every connection. One connection to each member, its anchor, is therefore held open. A new connection leads to
 the same store if an anchor answers after it was made. If none does, a new era begins.
+An HTTP proxy's connections would not end, so none becomes an anchor until its URL has shown that it leads to no such.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from draftcell.net.resolver import Resolver
+from draftcell.records.etcd_proxies import objection
 from draftcell.records.pacing import Backoff
 
 VOUCH_WITHIN_S = 1.2
@@ -147,12 +149,18 @@ class Connections:
 
     async def _connect(self, url: str, tls: Tls) -> Connection | None:
         """None if it became the member's anchor."""
+        first = all(each.url != url for each in self._open)  # so the check need not wait for this dial
+        check = self._spawn(objection(url, tls)) if first else None
         self._open.add(connection := Connection(url, tls))
         try:
             await connection.ask("/version")
             while not connection.era:
                 era = self.era
                 vouched = bool(self._anchors) and await self._vouched(url)
+                if not (vouched and url in self._anchors):
+                    check = check or self._spawn(objection(url, tls))
+                    if reason := await check:
+                        raise aiohttp.ClientConnectionError(reason)
                 if era == self.era:
                     if not vouched:
                         self._begin_era()
@@ -160,6 +168,9 @@ class Connections:
         except BaseException:
             self.drop(connection)
             raise
+        finally:
+            if check is not None:
+                check.cancel()
         anchored = url in self._urls and self._anchors.setdefault(url, connection) is connection
         return None if anchored else connection
 
