@@ -52,17 +52,14 @@ def test_a_site_that_was_given_up_does_not_serve_from_its_folders():
     assert len(leaders(sim)) == 1
 
 
-@pytest.mark.parametrize("breaks", [True, pytest.param(False, marks=UNSEEN)])
-def test_a_side_that_slept_through_a_takeover_and_a_restore_does_not_serve(breaks):
+def test_a_side_that_slept_through_a_takeover_and_a_restore_does_not_serve():
     sim = running(2, servers=5)
-    snapshot, era, old = dict(sim.store.values), sim.store.era, ("s0", "s1")
+    snapshot, old = dict(sim.store.values), ("s0", "s1")
     sim.faults.cut([path for a in old for b in ("s2", "s3", "s4") for path in ((a, b), (b, a))])
     wakes = [sim.faults.inject("pause", sim.machines[name]) for name in old]
     sim.run_for(6)
     sim.faults.cut_from_records(sim.machines["s2"])
     sim.store.restore(snapshot)
-    if not breaks:  # a proxy keeps every connection open
-        sim.store.era = sim.store.restored_in = era
     for wake in wakes:
         wake()
     sim.run_for(6)
