@@ -34,6 +34,7 @@ from draftcell.engine.seating.capacity import surviving
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
+from draftcell.models.names import wording_of
 from draftcell.pool.forecast import STEPS
 from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasures
 from draftcell.protocol import peer
@@ -162,7 +163,8 @@ class Node:
         self._piloted |= name in resources.pilot_servers and resources.model == fleet.model_of(name)
         pilot = self._piloted and resources.model != replace(fleet, pilot=None).model_of(name)
         outdated = resources.model != fleet.model_of(name)
-        self.lender.engine = Engine(resources.prefill.engine, verifier.obeys, verifier.context_tokens, pilot, outdated)
+        facts = resources.prefill.engine, verifier.obeys, verifier.context_tokens
+        self.lender.engine = Engine(*facts, pilot, outdated, wording_of(resources.model.name, verifier.text))
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""

@@ -356,7 +356,11 @@ class Service:
         others = (name for name in standbys if resources.fingerprints.get(name, own) != own)
         mixed = any(resources.fingerprints[name] or resources.fleet.model_of(name).absent for name in others)
         state = resources.draining, self._context.cell in resources.pilot_cells, mixed
-        return engines.Reach(resources.lender.engine, *state, self._nearby, resources.pilot_servers)
+        return engines.Reach(resources.lender.engine, *state, self._nearby, resources.pilot_servers, self._url_of)
+
+    def _url_of(self, name: str) -> str | None:
+        fleet = self._resources.fleet
+        return fleet.phone_url(server) if (server := fleet.server(name or self._context.me.name)) else None
 
     def _nearby(self) -> list[str]:
         fleet, candidates = self._resources.fleet, self._context.candidates

@@ -32,6 +32,7 @@ class Reach(NamedTuple):
     mixed: bool  # a standby has another engine
     nearby: Callable[[], list[str]]  # the servers that may check its sessions
     pilots: Sequence[str]  # the servers that run the pilot's model
+    url_of: Callable[[str], str | None]  # a server's for phones; this server's name may be left empty
 
 
 def ranked(verifiers: list[tuple[Engine, bool]], own: int, pilot: bool) -> list[Engine]:

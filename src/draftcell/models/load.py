@@ -16,6 +16,7 @@ from draftcell.errors import UserError
 from draftcell.extras import optional_imports
 from draftcell.models.base import RankedDrafter, Verifier
 from draftcell.models.elsewhere import Elsewhere
+from draftcell.models.names import PLUGIN as PLUGIN
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
 from draftcell.models.published import published_files
@@ -29,7 +30,6 @@ if TYPE_CHECKING:
     from draftcell.models.real.model import Model
 
 STAND_IN = "hash"
-PLUGIN = "plugin:"
 TEXT_FOLDER = "model/"  # among the files for phones
 # How long torch's threads spin for each other. At the usual 300,000, two models on the same cores run 18 times slower.
 SPIN_COUNT = "10000"

@@ -31,14 +31,15 @@ class ChatMessage(Struct, frozen=True):
     name: str = ""  # of the speaker, for templates that show it
 
 
-OPTIONAL = ("encode", "encode_replies", "end_tokens", "takes_grammars", "unchecked_prompt", "published")  # of a `Text`
+# Of a `Text`.
+OPTIONAL = ("encode", "encode_replies", "end_tokens", "takes_grammars", "unchecked_prompt", "published", "template_sum")
 
 
 class Text(Protocol):
     """A model's tokenizer and chat template.
 
     Some have more, which callers do without if it is missing: `encode`, `encode_replies` and `end_tokens` for guesses,
-    a quicker `unchecked_prompt`, and `published` for phones in other languages.
+    a quicker `unchecked_prompt`, `published` for phones in other languages, and `template_sum` for a `Wording`.
     """
 
     tokenizer: int  # the vocabulary's fingerprint, as in a phone's hello
@@ -56,6 +57,10 @@ class Text(Protocol):
 
     def piece(self, token: int) -> bytes:
         """A token's bytes, which may be part of a character. Control tokens and unknown ids have none."""
+
+
+def template_sum(text: Text | None) -> int:
+    return getattr(text, "template_sum", 0)
 
 
 def reply_text(text: Text, tokens: Iterable[int]) -> str:

@@ -5,6 +5,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from draftcell.protocol.wording import Wording
+
 TOKENIZER_BITS, FINGERPRINT_BYTES = 23, 5
 NOBODY = 0  # the identity of no engine
 
@@ -30,3 +32,4 @@ class Engine(Struct, array_like=True, frozen=True, gc=False):
     context_tokens: int = 0
     pilot: bool = False  # it runs a model that only the pilot's stations should give
     outdated: bool = False  # its server's settings name another model, which a restart will load
+    wording: Wording = Wording()

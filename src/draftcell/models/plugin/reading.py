@@ -19,13 +19,14 @@ from draftcell.models.base import NO_LIMIT, Part
 from draftcell.models.plugin.child import run_child
 from draftcell.models.plugin.find import describe, find_engine
 from draftcell.models.plugin.interfaces import Engine, EngineError
-from draftcell.models.text import ChatMessage, Tool
+from draftcell.models.text import ChatMessage, Tool, template_sum
 from draftcell.protocol.phone import Request
+from draftcell.protocol.wording import Checksum
 
 PIECES_S = 0.001
 Count = Annotated[int, Meta(ge=0, lt=NO_LIMIT)]
-# The tokenizer's fingerprint, control tokens, stop strings and end tokens, and whether it encodes and takes grammars.
-Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool]
+# The tokenizer's fingerprint, control tokens, stop strings and end tokens, whether it encodes, and its template's sum.
+Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool, Checksum]
 
 
 def facts(engine: Engine) -> Facts:
@@ -35,7 +36,8 @@ def facts(engine: Engine) -> Facts:
     controls = {spelling: index(token) for spelling, token in text.controls.items()}
     ends = sorted(map(index, getattr(text, "end_tokens", ())))
     encodes = bool(getattr(text, "encode", None))
-    found: Facts = msgspec.convert((text.tokenizer, controls, tuple(text.stop_strings), ends, encodes), Facts)
+    claimed = text.tokenizer, controls, tuple(text.stop_strings), ends, encodes, template_sum(text)
+    found: Facts = msgspec.convert(claimed, Facts)
     return found
 
 

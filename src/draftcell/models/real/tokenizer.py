@@ -18,6 +18,7 @@ from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.markers import BYTE_PIECE, Markers
 from draftcell.models.text import ChatMessage, Tool, ToolCall, reply_text
 from draftcell.models.tools import call_text, described, spelled_out
+from draftcell.protocol.wording import checksum
 
 # A prompt that begins with this noncharacter gets no opening token, as when a chat template has none.
 NO_OPENING = "\ufdd1"
@@ -70,6 +71,8 @@ class RealText:
         splitting = [definition[part] for part in ("added_tokens", "normalizer", "pre_tokenizer", "model")]
         rules = [splitting, self._opening, self._blank, sorted(self.end_tokens), sorted(self.stop_strings)]
         self.digest = sha256(json.dumps(rules, sort_keys=True).encode()).hexdigest()
+        chats = [library.chat_template, library.bos_token, library.eos_token, sorted(self.stop_strings)]
+        self.template_sum = checksum(json.dumps(chats, sort_keys=True))
 
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = (), checked: bool = True) -> str:
         if not self._library.chat_template:

@@ -1,0 +1,23 @@
+"""Which model a chat was written for. A cell's model can change at any time, so each request says it."""
+
+import zlib
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Checksum = Annotated[int, Meta(ge=0, lt=2**31)]
+
+
+def checksum(text: str) -> int:
+    return 1 + zlib.crc32(text.encode(errors="replace")) % (2**31 - 1)
+
+
+class Wording(Struct, array_like=True, frozen=True, gc=False):
+    """Checksums of a model's chat template and of its name. A 0 is unknown, and fits any."""
+
+    template: Checksum = 0
+    name: Checksum = 0
+
+    def fits(self, other: "Wording | None") -> bool:
+        pairs = () if other is None else ((self.template, other.template), (self.name, other.name))
+        return all(ours == theirs or not (ours and theirs) for ours, theirs in pairs)
