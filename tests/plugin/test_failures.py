@@ -268,7 +268,6 @@ def test_the_loop_does_not_wait_for_one_brief_count_after_another():
     assert all(splits.at_hand(request, reader, thread) for request in requests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short prompt that was not read ahead is counted there")
 def test_the_loop_does_not_count_one_short_prompt_after_another():
     """As at a takeover by a standby that has only just caught up."""
     counters = []
@@ -281,7 +280,6 @@ def test_the_loop_does_not_count_one_short_prompt_after_another():
     assert counters.count(get_ident()) < 50
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="saved prompts are counted one at a time")
 def test_a_saved_prompt_is_not_counted_behind_a_slow_one(engine, monkeypatch):
     monkeypatch.setattr("draftcell.models.plugin.reader.QUICK_S", 600)
 

@@ -1,10 +1,10 @@
 """How a plug-in caches each request. Its tokenizer may be slow, so a server's loop should find the answer waiting."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor, Future, wait
-from contextlib import suppress
-from threading import Lock
+from contextlib import contextmanager, nullcontext, suppress
+from threading import Lock, get_ident
 
 from draftcell.models.base import Part
 from draftcell.models.memo import digest
@@ -15,8 +15,10 @@ from draftcell.protocol.phone import Request
 
 MOST_KEPT = 4 * MAX_SEATS
 SHORT_CHARS = 4096  # even a tokenizer in plain Python reads these within a heartbeat
-WAIT_S = 0.05  # for all the longer ones that come together, so that a quick tokenizer loses no poll
+WAIT_S = 0.05  # for all that come together, so that a quick tokenizer loses no poll
 AHEAD_S = 0.1  # between looks for requests to read ahead, and the longest that it starts more while a resume may wait
+
+Lane = tuple[Reader, Executor]
 
 
 class Splits:
@@ -26,6 +28,7 @@ class Splits:
         self._reader = reader
         self._kept: dict[bytes, tuple[Part, ...]] = {}
         self._lock = Lock()
+        self._loop_thread = get_ident()
         self._reading: dict[bytes, Future[None]] = {}
         self._repaid_at = 0.0  # by when the loop will have run for as long as it has waited
         self._ahead: Future[None] | None = None
@@ -36,7 +39,9 @@ class Splits:
     def parts(self, session: bytes, request: Request) -> tuple[Part, ...]:
         """Blocks if they are not at hand, and may raise `ReadError`."""
         request = request.laid_out()  # as it was vetted
-        split = self._kept.get(digest(request)) or self._reader.call(reading.parts, b"", request)
+        if (split := self._kept.get(digest(request))) is None:
+            with self._waiting() if get_ident() == self._loop_thread else nullcontext():
+                split = self._reader.call(reading.parts, b"", request)
         self.keep(request, split)
         return *split[:-1], Part(session, split[-1].tokens)
 
@@ -48,15 +53,24 @@ class Splits:
             if len(self._kept) > MOST_KEPT:
                 del self._kept[next(iter(self._kept))]
 
-    def at_hand(self, request: Request, reader: Reader, thread: Executor) -> bool:
-        """If not, that reader is set to work. Once it has failed, it is for `parts` to say so."""
-        if (key := digest(request)) in self._kept or len(request.text) <= SHORT_CHARS:
+    def at_hand(self, request: Request, reader: Reader, thread: Executor, spare: Lane | None = None) -> bool:
+        """If not, that reader is set to work. Once it has failed, it is for `parts` to say so.
+
+        If it is busy, the `spare` one may get there first.
+        """
+        if (key := digest(request)) in self._kept:
             return True
         if (work := self._reading.get(key)) is None:
+            if len(request.text) <= SHORT_CHARS and self._owed_s < WAIT_S:
+                return True
             self._reading = {each: work for each, work in self._reading.items() if not work.done()}
-            work = thread.submit(self._read, request, reader)
+            work, taken = Future[None](), Lock()
+            thread.submit(self._read_once, request, reader, work, taken)
             if not self._reading:
-                self._wait_for(work)
+                with self._waiting():
+                    wait([work], max(WAIT_S - self._owed_s, 0))
+            elif spare:
+                spare[1].submit(self._read_once, request, spare[0], work, taken)
             self._reading[key] = work
         return work.done()
 
@@ -87,7 +101,21 @@ class Splits:
             with suppress(ReadError):  # whose traceback would hold the request
                 self.keep(request, reader.call(reading.parts, b"", request))
 
-    def _wait_for(self, work: Future[None]) -> None:
-        owed_s = max(self._repaid_at - (began := time.monotonic()), 0)
-        wait([work], max(WAIT_S - owed_s, 0))
-        self._repaid_at = (now := time.monotonic()) + owed_s + (now - began)
+    def _read_once(self, request: Request, reader: Reader, work: Future[None], taken: Lock) -> None:
+        if taken.acquire(blocking=False):
+            try:
+                self._read(request, reader)
+            finally:
+                work.set_result(None)
+
+    @property
+    def _owed_s(self) -> float:
+        return max(self._repaid_at - time.monotonic(), 0)
+
+    @contextmanager
+    def _waiting(self) -> Iterator[None]:
+        owed_s, began = self._owed_s, time.monotonic()
+        try:
+            yield
+        finally:
+            self._repaid_at = (now := time.monotonic()) + owed_s + (now - began)

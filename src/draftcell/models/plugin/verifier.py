@@ -123,7 +123,7 @@ class PluginVerifier(RequestReader):
         self._run_on(thread, read, lambda answer: done(*answer))
 
     def at_hand(self, request: Request) -> bool:
-        return self._splits.at_hand(request, *self._vetter("saved"))
+        return self._splits.at_hand(request, *self._vetter("saved"), spare=self._vetter("new"))
 
     def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
         if not self._closed.is_set():
