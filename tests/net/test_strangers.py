@@ -40,7 +40,7 @@ def test_a_phone_that_is_slow_to_say_hello_outlasts_a_flood_of_links():
     assert [link.open for link in flood] == [False] * 11 + [True] * (MAX_STRANGERS - 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its address tells a flood from a slow phone")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="strangers-stall-a-cell.md")
 def test_a_phone_that_is_slow_to_say_hello_outlasts_a_flood_from_its_own_address():
     server = running(1, for_s=1).primary()
     phone, *_ = [Wire(server, server.node.accept_phone) for _ in range(MAX_STRANGERS + 10)]

@@ -4,7 +4,7 @@ from typing import get_args
 
 import pytest
 from msgspec.structs import replace
-from simulated import LONG, Probe, events, running, stored, target
+from simulated import LONG, Probe, events, fleet, running, stored, target
 
 from draftcell.models.standin.hashed import END_TOKEN
 from draftcell.protocol import phone as wire
@@ -41,6 +41,16 @@ def probe_at(request, position):
 def test_every_policy_gives_the_targets_tokens_at_any_agreement(policy):
     sim = running(*AGREEMENTS, control=ControlSettings(policy=policy), for_s=0)
     assert {reply.phone for reply in sim.conclude().replies.values() if reply.shown} == {0, 1, 2, 3}
+
+
+def test_drafting_in_plain_order_gives_more_tokens_than_the_verifier_alone():
+    def shown(**control):
+        riders = {"count": 40, "agreement": 0.8, "reply_tokens": 2000}
+        sim = fleet({"fixed_ms": 30, "per_sequence_ms": 0, "max_batch": 4}, riders, **control)
+        sim.run_for(8)
+        return sum(len(row["tokens"]) for row in events(sim, "ack"))
+
+    assert shown(policy="fifo") > 1.5 * shown(policy="verifier-only") > 0
 
 
 @pytest.mark.parametrize("length", range(17))
