@@ -1,6 +1,5 @@
 """A notice's mark never reaches the model, and each use of it keeps the notice."""
 
-import pytest
 from msgspec.structs import replace
 from sim.test_notices import CACHED, CLOSED, OPEN, SYSTEM, App, publish, quiet
 from simulated import fleet, target
@@ -83,7 +82,6 @@ def test_a_fetched_notice_stays_while_its_request_fetches_others():
     assert [board.find(name.hex()).text for name in names] == list("abc")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-expired-early.md")
 def test_a_replaced_notice_stays_while_a_chat_at_another_cell_quotes_it():
     sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)), retention_s=15)
     mark, app = f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x}", App(sim)

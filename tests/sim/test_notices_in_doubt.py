@@ -1,9 +1,9 @@
 """A cell that goes on without one server gives riders its notice only if that is the latest."""
 
 import pytest
-from sim.test_notices import CLOSED, OPEN, App, current, publish
+from sim.test_notices import CACHED, CLOSED, OPEN, App, chat, current, publish
 from sim.test_site_disk import HOME, cut, sited
-from simulated import running
+from simulated import fleet, running, target
 
 from draftcell.models import notices
 
@@ -35,8 +35,13 @@ def without_the_home(s1_is, store="up"):
         sim.store.restore(snapshot)
     if s1_is not in ("sound", "torn"):
         sim.machines["s1"].folder.contents = {} if s1_is == "wiped" else backup
-    if s1_is in ("torn", "cut short"):
+    if s1_is in ("torn", "cut short", "spoilt"):
         sim.machines["s1"].folder.contents[0].intact = False
+        sim.machines["s1"].folder.contents[0].spoilt = s1_is == "spoilt"
+    if s1_is == "spoilt":  # the first start leaves the damage behind, so the next must know of it some other way
+        starts[1]()
+        sim.run_for(2)
+        starts[1] = sim.faults.kill(sim.machines["s1"])
     sim.watch.give_up()  # the rider's last tokens
     for start in starts[1:]:
         start()
@@ -44,7 +49,17 @@ def without_the_home(s1_is, store="up"):
     return sim, starts[0]
 
 
-@pytest.mark.parametrize(("s1_is", "store"), [("wiped", "up"), ("old", "up"), ("wiped", "down"), ("wiped", "restored")])
+@pytest.mark.parametrize(
+    ("s1_is", "store"),
+    [
+        ("wiped", "up"),
+        ("old", "up"),
+        ("wiped", "down"),
+        ("wiped", "restored"),
+        ("spoilt", "down"),
+        ("spoilt", "restored"),
+    ],
+)
 def test_riders_wait_for_a_notice_that_only_the_missing_server_has_and_it_never_expires(s1_is, store):
     sim, start = without_the_home(s1_is, store)
     assert told(sim) is None
@@ -63,13 +78,32 @@ def test_they_wait_even_if_both_the_record_and_a_whole_disk_are_from_before_it(s
     assert told(without_the_home(s1_is, "restored")[0]) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-in-doubt.md")
 def test_a_request_that_names_the_missing_notice_waits_for_it():
-    sim, _ = without_the_home("old")
+    sim, start = without_the_home("old")
     app = App(sim)
     app.ask(notices.Notice(f"{publish(running(1), CLOSED).version}{0:08x}", None))
+    sim.run_for(2 * RETENTION_S)
+    assert app.error is None and not app.session.tokens
+    start()
+    assert app.reply() == target(chat(notices.Notice("", CLOSED)))
+
+
+def test_so_does_one_at_another_cell():
+    sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)), servers=3)
+    publish(sim, OPEN, cell=1)
     sim.run_for(3)
-    assert app.error is None
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(3)
+    version = publish(sim, CLOSED, cell=1).version
+    starts = [sim.faults.kill(machine) for machine in sim.machines.values()]
+    sim.machines["s2"].folder.contents = {}
+    starts[0](), starts[2]()
+    sim.run_until(lambda: sim.record(1).unmerged == sim.record(0).unmerged == ("s1",), 10, "a doubt")
+    (app := App(sim)).ask(notices.Notice(f"{version}{1:08x}", None))
+    sim.run_for(8)
+    assert app.error is None and not app.session.tokens
+    starts[1]()
+    assert app.reply() == target(chat(notices.Notice("", CLOSED)))
 
 
 def test_a_torn_write_holds_no_notice_back():

@@ -68,7 +68,9 @@ class Departures:
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
-        elif session is not None:
+        elif session is None:
+            answer.doubted = notice and service.session_manager.board.unsure
+        else:
             left = session.left
             again = left and left.question == (fetch.for_cell, fetch.clock, fetch.migration)
             if left not in (None, fetch.untaken) and not again:  # a question may come by several ways

@@ -6,3 +6,7 @@ from draftcell.protocol.phone import NOTICE_MARK
 
 MARKED = re.compile(NOTICE_MARK + "([0-9a-f]{24})([0-9a-f]{8})?")  # its hash, and its cell
 MAX_MARKS = 8
+
+
+def cell_of(mark: re.Match[str]) -> int | None:
+    return int(mark[2], 16) if mark[2] else None

@@ -335,8 +335,8 @@ def _following(poll: Poll, last: Record, new: Record) -> Record:
 
 
 def _latest_notice(poll: Poll, claimed: Record, in_doubt: bool) -> Rank:
-    """An emptied disk may have shared any notice with the missing server, as may each of a new cell's."""
-    empty = {member.name for member, each in poll.answers.items() if not (each.whole or each.damaged)}
+    """An emptied or spoilt disk may have shared any notice with the missing server, as may each of a new cell's."""
+    empty = {member.name for member, each in poll.answers.items() if each.spoilt or not (each.whole or each.damaged)}
     emptied = poll.record is None or not empty.isdisjoint(poll.record.holders)
     known = (record.notice for record in (poll.record, poll.stored) if record)
     return max([(claimed.term, 0) if in_doubt and emptied else (0, 0), *known])

@@ -2,7 +2,7 @@
 
 The record has that notice's rank. It may be out of date, since notices are published without the store if need be. But
 each was saved on two disks, so a census that lacks one has it unless another has lost it. A census that finds an
-emptied disk therefore supposes a notice above all that it has (`claims`).
+emptied or spoilt disk therefore supposes a notice above all that it has (`claims`).
 """
 
 from draftcell.protocol.peer import OPERATOR, Rank, Wait

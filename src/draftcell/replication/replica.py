@@ -181,7 +181,9 @@ class Replica:
         holdings = (copy.table.clock, copy.table.lines, context.former(), context.added_with(), copy.table.waits)
         known = newest_of(self.record, context.rival)
         damaged = bool(copy.in_step_epoch) and not copy.whole
-        return Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings, damaged=damaged)
+        witness = Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings, damaged=damaged)
+        witness.spoilt = copy.spoilt
+        return witness
 
     def _won(self, claim: Claim) -> None:
         known = self.context.copy.record

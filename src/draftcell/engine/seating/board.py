@@ -49,7 +49,10 @@ class Board:
         self.openings = openings
         self.closed = False  # with its epoch
         self.tell_helpers: Callable[[Request], object] = lambda request: None
+        self.remind: Callable[[bytes, int], object] = lambda name, cell: None
         self._cell = cell
+        self._reminded: set[tuple[str, int]] = set()  # in this second
+        self._reminded_in = 0  # a stamp
         self._brought: dict[str, tuple[Notice, float]] = {}  # by riders who moved as they asked, and until when
         self._scheduler = scheduler
         self._table = scheduler.primary.table
@@ -72,6 +75,11 @@ class Board:
         """Nobody may be given `current`, until the doubt ends or another is published."""
         return self._scheduler.primary.notice.doubts(self._current_rank)
 
+    @property
+    def unsure(self) -> bool:
+        """A missing server may have a version that this one lacks, and that has not expired."""
+        return self.doubted or self._scheduler.primary.doubt.left_s > 0
+
     def publish(self, saved: str, done: Callable[[str], object]) -> None:
         """`done` gets the model's objection, or nothing once phones are being told. A lost primary never calls it."""
         verifier, tools = self._scheduler.verifier, notices.read(saved).tools
@@ -90,6 +98,16 @@ class Board:
         if session is not self._latest and session.touched != self._table.clock:
             self._scheduler.touch(session)
         return self.current if version == self.current.version else notices.read(session.head.request.prompt)
+
+    def renew(self, version: str, cell: int | None) -> None:
+        """A request quotes it, so needs no text and waits for no answer. But its next one may go to any cell."""
+        if self._reminded_in != self._table.clock:
+            self._reminded, self._reminded_in = set(), self._table.clock
+        if cell is None or cell == self._cell:
+            self.find(version)
+        elif (version, cell) not in self._reminded:
+            self._reminded.add((version, cell))
+            self.remind(bytes.fromhex(version), cell)
 
     def brought(self, saved: str, beside: Iterable[bytes]) -> None:
         """Its request needs those others too, which were fetched first."""

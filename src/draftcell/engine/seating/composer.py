@@ -3,6 +3,7 @@
 import re
 import zlib
 from collections.abc import Callable, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -12,7 +13,7 @@ from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
-from draftcell.protocol.marks import MARKED, MAX_MARKS
+from draftcell.protocol.marks import MARKED, MAX_MARKS, cell_of
 from draftcell.protocol.phone import (
     ERASED_SINCE,
     MISSING_TEXT,
@@ -73,6 +74,7 @@ class Composer:
     ) -> None:
         self.openings = Openings(text, named)
         self.find_notice: Callable[[str], Notice | None] = lambda version: None
+        self.renew_notice: Callable[[str, int | None], object] = lambda version, cell: None
         self._whole = whole
         self._generation = generation
         self._table = table
@@ -95,6 +97,9 @@ class Composer:
         stored = dict(self._named().blocks) if isinstance(ask, Compose) else {}
         given = self._blocks(phone, ask, stored, charge) if isinstance(ask, Compose) else ask.request.blocks
         *prefix, prompt = self._noticed([stored.get(block, block) for block in given], charge)
+        for mark in islice(MARKED.finditer(ask.marks), MAX_MARKS) if isinstance(ask, Compose) else ():
+            charge(REQUEST_S)
+            self.renew_notice(mark[1], cell_of(mark))
         charge(len(prefix) * MESSAGE_S)
         request, known = self.openings.lay_out(phone, replace(asked, prefix=tuple(prefix), prompt=prompt))
         free = stored.keys() & by_digest(request)
@@ -117,7 +122,7 @@ class Composer:
         def text_of(mark: re.Match[str]) -> str:
             charge(REQUEST_S)
             if (notice := self.find_notice(mark[1])) is None:
-                raise UnknownNoticeError(bytes.fromhex(mark[1]), int(mark[2], 16) if mark[2] else None)
+                raise UnknownNoticeError(bytes.fromhex(mark[1]), cell_of(mark))
             charge(len(text := self.openings.escaped(notice)) * READ_BYTE_S)
             return text
 
@@ -166,9 +171,6 @@ class Composer:
             blocks = session.head.request.blocks[passage.first :][: passage.count]
             if len(blocks) < passage.count:
                 raise MissingTextError("that session has fewer blocks")
-            for name, text in self.openings.versions:  # a quote hides the mark, which the phone still has
-                if text and any(text in block for block in blocks):
-                    self.find_notice(name)
             return [each for block in blocks for each in (None, block)][1:]
         if isinstance(passage, Said):
             tokens = self._own(phone, passage.session, charge).tokens

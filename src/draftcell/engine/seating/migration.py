@@ -118,6 +118,11 @@ class Migrations:
             context.send(name, replace(fetch, detour=connection.move_overdue, after=after, untaken=untaken))
         return True
 
+    def remind(self, notice: bytes, cell: int) -> None:
+        """That cell's notice is in use here. Its answer settles nothing."""
+        for name in self._holders(cell):
+            self._context.send(name, Fetch(cell, notice, self.cell, OPERATOR, next(self._numbers)))
+
     def call_off(self, phone: str, session: bytes) -> None:
         """Another cell is about to go on with the reply, so an answer that is on its way here is out of date."""
         for migration in self._migrations.values():

@@ -74,7 +74,8 @@ class SessionManager:
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts = Starts(scheduler, guard, room)
         self.board = Board(scheduler, composer.openings, migrations.cell)
-        composer.find_notice = self.board.find
+        composer.find_notice, composer.renew_notice = self.board.find, self.board.renew
+        self.board.remind = migrations.remind
         self.flush = scheduler.outbox.flush
         self._send = scheduler.outbox.send
         self._scheduler = scheduler
@@ -291,6 +292,9 @@ class SessionManager:
         if (migration := self.migrations.answered(answer)) is None:
             return
         connection, resume = migration.connection, migration.resume
+        if migration.ask and answer.doubted:
+            self._refuse(connection, resume.ticket, doubted(connection.phone, now), now)
+            return
         if migration.ask:
             if answer.piece and answer.piece.head:
                 self.board.brought(answer.piece.head.request.prompt, migration.fetched)
@@ -445,6 +449,9 @@ class SessionManager:
             if isinstance(error, UnknownNoticeError) and error.name not in fetched:
                 wanted = Resume(ask.ticket, error.name, 0, from_cell=error.cell)
                 if self.migrations.fetch(Migration(connection, wanted, ask, fetched=(*fetched, error.name)), now):
+                    return
+                if self.migrations.origin(wanted) is None and self.board.unsure:
+                    self._refuse(connection, ask.ticket, doubted(connection.phone, now), now)
                     return
             self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
