@@ -339,7 +339,7 @@ def _latest_notice(poll: Poll, claimed: Record, in_doubt: bool) -> Rank:
     empty = {member.name for member, each in poll.answers.items() if each.spoilt or not (each.whole or each.damaged)}
     emptied = poll.record is None or not empty.isdisjoint(poll.record.holders)
     known = (record.notice for record in (poll.record, poll.stored) if record)
-    return max([(claimed.term, 0) if in_doubt else (0, 0), *known])
+    return max([(claimed.term, 0) if in_doubt and emptied else (0, 0), *known])
 
 
 def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()) -> Claim:
