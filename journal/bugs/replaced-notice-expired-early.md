@@ -1,6 +1,6 @@
 # A replaced notice expired too soon after its last use
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the core, at 8abbf692
 
@@ -16,13 +16,17 @@ To save writes, a use renewed a notice only if it was a third of the retention o
 
 Every use of a replaced notice stamps it, once a second at most. Another cell keeps its copy for one second, and its next fetch counts as a use.
 
-A tester of that fix found one more use. A chat's later turns quote its first block, where the mark has been filled in already. A quotation that contains one of the cell's last 32 notices now renews it too.
-A quotation at another cell still does not, as a later tester showed. That would need a message to the notice's cell, which was not built. The last test of the file below is expected to fail.
+A tester of that fix found one more use. A chat's later turns quote its first block, where the mark has been filled in already. Both clients now name those marks beside the quotation.
+The cell renews its own, and sends a fetch for another cell's, whose answer nobody awaits.
+
+At first the cell searched each quotation for its own last 32 notices, which missed another cell's. Leaving marked blocks unquoted would have been simpler, but each turn would then fail while the notice's cell was out of reach.
+A quotation from a phone of 0.5.0 renews nothing, as in that release.
 
 ## What it cost
 
 One write a second for each replaced notice that is in use. A request that marks another cell's notice usually costs a round trip to that cell, and gets `unknown_notice` sooner if that cell is out of reach. Neither was timed.
+A turn that quotes a marked block has 38 bytes more, and another cell's notice is fetched once a second at most for those.
 
 ## The test
 
-`test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use` in `tests/sim/test_notice_marks.py`.
+`test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use` in `tests/sim/test_notice_marks.py`, and the two tests of quoting there.

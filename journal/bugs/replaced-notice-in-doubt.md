@@ -15,26 +15,30 @@ The board took the latest notice in its own copy for the current one, and kept t
 ## The fix
 
 - The record has the rank of the latest notice, and publishing waits for that while the store works (`replication/notice.py`).
-- A recovery that lacks one server, and finds another holder's disk empty, supposes a later notice whatever the record says. So does a founding that lacks one.
+- A recovery that lacks one server, and finds another holder's disk empty or spoilt, supposes a later notice whatever the record says. So does a founding that lacks one.
 - While a cell in doubt has no notice of that rank, phones wait for it, and `status` says so. Publishing any notice ends the wait. Phones of 0.5.0 wait too, since the status names a version that is never posted.
 - A cell in doubt saves a wait for each copy's latest notice, so the missing server's does not expire.
+- A request that marks a notice which a cell in doubt lacks is put off, at that cell or any other. At first it got `unknown_notice`, which a checker of the promises saw once at 7cdad88e.
 
-| Other option, not built | Why not |
+| Other option | Why not |
 | --- | --- |
-| Every doubt holds the notice back | After a power cut, one dead server would stop the apps of eight stations, though no disk had lost anything. |
-| Publishing needs the store | A station that is cut off could not say that it is closed. |
+| Every doubt holds the notice back (built in b0dad2e5) | In a simulated ring of twelve with one server dead, a power cut left 8 stations with no notice a minute later, though no disk had lost anything. The design that was kept left none. A cut-off site that restarted had none either. |
+| Only a missing holder does (not built) | One machine that fails to start after a power cut would still stop three stations, and a store that was restored from before the holders changed would still mislead. |
+| Publishing needs the store (not built) | A station that is cut off could not say that it is closed. |
 
 ## What it costs
 
 Each notice costs one swap, whose time was not measured, and each write up to 18 bytes more. A cell that is founded without one server gives no notice, not even an empty one, until that server starts or one is published.
 The gateway fetched the notice for any request with a prefix, and now does so only for those that use it.
+In doubt, a request whose notice really has expired waits for up to `retention_s` before it is told so.
 
 ## What is left
 
-The record missed the notice, since the store was down until the power cut or was restored. Each other disk that had it was rolled back, and not emptied. Riders then get the earlier notice until the last holder returns.
-The store and every disk in reach are just as a power cut before the publishing would have left them, so only the first option above could be right in both histories.
+The record missed the notice, since the store was down until the power cut or was restored. Each other disk that had it was rolled back, with no sign of that. Riders then get the earlier notice until the last holder returns.
 
-A request that already has the missing notice's mark gets `unknown_notice`, where it should wait. A checker of the promises saw that once at 7cdad88e, and the simulator repeats it. `Board.find` does not ask whether the cell is in doubt.
+Take two histories. In the first, the power fails before anything is published, and a does not start. In the second, c and the store go down, the notice is saved on a and b, the power fails, b's folder is put back, and a does not start.
+The store, b and c hold the same bytes in both. The promises have new requests served in the first, with the notice that is wrong in the second. No design does both, and the table has the price of choosing the other.
+A power cut with one machine off is routine in a metro, and the second history takes four faults more.
 
 ## The test
 
@@ -44,10 +48,5 @@ A request that already has the missing notice's mark gets `unknown_notice`, wher
 
 A tester of the fix cut the second disk's log short, in place of emptying it. Riders got no notice, and the missing server's then expired, since only a cell that knew of some notice kept one from expiring.
 Every cell in doubt now keeps the missing server's latest notice, as `test_a_first_notice_that_only_the_missing_server_has_comes_back` shows.
-Counting a damaged disk as an emptied one was tried and undone, since any torn write then held the notice back with no end. That case is an expected failure.
-
-## A second reading
-
-The two histories stand, but they show that a wait is needed, and not that nothing can be done. The first option is safe, and was turned down for its cost.
-A cheaper one is left to try: hold the notice back only if the missing server is one of the record's holders, and not any candidate. That covers a store that was down, but not one that was restored from before the holders changed.
-The argument does not cover a damaged disk, which a server can see. Only its cost keeps that case open.
+Counting any damaged disk as an emptied one was tried and undone, since each torn write then held the notice back with no end.
+But the folder already tells a torn last write from the loss of synced ones. A copy now saves that it is *spoilt* until it has caught up, since its first start leaves the damage behind, and says so in a poll.

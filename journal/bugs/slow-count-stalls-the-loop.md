@@ -1,6 +1,6 @@
 # A plug-in's slow tokenizer stalled the server
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the clients
 
@@ -40,9 +40,11 @@ The last replaces that test's case "at a takeover", which asked the verifier for
 
 A text of over 4,096 characters may be warmed a poll later. A server has one more process for a plug-in's tokenizer.
 Every server that holds a cell now runs a plug-in's `parts` once for each of its requests, and a resume's count may wait 0.1 s and one count behind that.
-A standby that has only just caught up, or whose tokenizer cannot keep up with all its cells, still has prompts to count at a takeover. Long ones are then counted one at a time,
-so their own phones resume that much later, and short ones are counted on the loop.
-`test_a_saved_prompt_is_not_counted_behind_a_slow_one` and `test_the_loop_does_not_count_one_short_prompt_after_another` in `tests/plugin/test_failures.py` are expected to fail, and show each.
+A standby that has only just caught up, or whose tokenizer cannot keep up with all its cells, still has prompts to count at a takeover. At first long ones were then counted one at a time, and short ones on the loop.
+Short ones now come out of the loop's 50 ms too, and go to the reader once that is spent. While that reader is busy, the one for new requests takes saved prompts as well, so newcomers wait and no process is added.
+`test_a_saved_prompt_is_not_counted_behind_a_slow_one` and `test_the_loop_does_not_count_one_short_prompt_after_another` in `tests/plugin/test_failures.py` show each.
+
+A tokenizer that needs over 10 s for a cell's uncounted prompts still makes their own phones late. The engine's one process must read the same text to prefill it, so more readers would not help.
 
 The tester of the counting ahead then found that 4,800 short requests pushed a running reply's count out of a standby's memory, and a takeover took 10 s again. A standby now renews those counts.
 `test_requests_that_come_and_go_do_not_push_out_the_count_of_a_running_reply` shows it.

@@ -62,4 +62,6 @@ With 16 accepts a turn at all times, a dial beside the flood still took 6 s or m
 
 The feigned signal and the phone that returns both stand. So does the flood, for a phone's first link and for phones of 0.5.0.
 But an admitted phone need not look like a stranger when it dials again. It could be given a pass to send in its first bytes, as in a TLS ticket, and links with no pass could give way first.
-That is left to try, and was not built. Tickets are now off because they cost uplink.
+That was looked into, and not built. A page chooses only a WebSocket's URL and subprotocols, which are sent after the TLS handshake, and the gate drops links before that.
+The ticket is the only thing of the server's that a browser repeats in its first bytes. Python's `ssl` gives tickets as a handshake ends, before any token, so a flooder would have them too. And a phone has none for a standby that it has never dialled.
+So a pass could help only native clients, and the two histories above stand for browsers.
