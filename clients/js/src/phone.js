@@ -69,22 +69,23 @@ export class Phone {
   }
 
   /** A request is new if its seed is drawn here. An app that has just drawn its own may say so. */
-  ask(request, { isNew = false } = {}) {
-    return this.#begin(request, isNew === true || request?.seed === undefined);
+  ask(request, { isNew = false, wording } = {}) {
+    return this.#begin(request, isNew === true || request?.seed === undefined, wording);
   }
 
   /** For a chat's `saved`. Without its `session` and `cell`, the reply can be found only by asking again. */
-  resume(request, { session, cell, tokens }) {
-    return this.#begin(request, false, { session, cell, tokens });
+  resume(request, { session, cell, tokens, wording }) {
+    return this.#begin(request, false, wording, { session, cell, tokens });
   }
 
-  #begin(request, isNew, earlier) {
+  #begin(request, isNew, wording, earlier) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
     const checked = checkRequest(request);
     const place = this.#places.of(checked);
     // An app's retry may still call a request new.
     const voucher = new Voucher(isNew && !place.shown);
     this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter, place, earlier);
+    this.#session.wording = wording;
     try {
       this.#session.enter(this.#hello.cell, this.#links);
       this.#tick();

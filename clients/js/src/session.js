@@ -22,6 +22,8 @@ export class Session extends EventTarget {
   refusal = null;
   drafterError = null;
   accepted = 0;
+  /** Of the model that its prompt was written for, if that is known. */
+  wording;
   /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
   wantsSpares = false;
 
@@ -111,7 +113,7 @@ export class Session extends EventTarget {
   ask(repeats = 0) {
     this.chain.unsend();
     const pacedMs = this.#resumed ? 0 : this.#links.pacer.waitMs;
-    const request = { ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
+    const request = { ...this.#worded(), ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
     const bytes = this.#send({ ticket: this.#ticket, ...request });
     if (bytes > 0 && !this.#resumed) this.#asks++;
     this.#refused = false;
@@ -178,6 +180,11 @@ export class Session extends EventTarget {
     return vouch ? { text_hash: 0, vouch } : {};
   }
 
+  /** The first token settles a reply's model. */
+  #worded() {
+    return this.wording && this.chain.final.length === 0 ? { wording: this.wording } : {};
+  }
+
   #firstAsk() {
     return this.#quoter.ask(this.request, this.#misses);
   }
@@ -188,14 +195,15 @@ export class Session extends EventTarget {
     this.ask();
   }
 
-  #fail({ code, message }) {
+  #fail({ code, message, wording, servers }) {
     if (code === "unknown_session" && !this.#id && this.#resumed) {
       // The app did ask, so it may start over.
       [this.#place.session, this.#ticket] = [null, this.#nextTicket()];
       this.ask();
     } else {
       const savedDiffers = code === "text_differs" && !this.#acked;
-      this.end({ error: new PhoneError(savedDiffers ? "contradiction" : code, message) });
+      const options = wording && { cause: { wording, servers } };
+      this.end({ error: new PhoneError(savedDiffers ? "contradiction" : code, message, options) });
     }
   }
 

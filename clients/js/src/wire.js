@@ -58,24 +58,31 @@ const order = record(
   { send_at: count, step: count, send_max: count, draft_max: count },
   { least: number, ripe: number, top_up: number, power: number, scale: number },
 );
+const wording = record({ template: count, name: count });
+const wordingOrNil = { read: (raw) => raw && wording.read(raw), write: (value) => value && wording.write(value) };
 const tokens = listOf(count);
 const texts = checked("a map of str", (value) => Object.values(value).every(str.read));
 const files = checked("a map of files", (value) => Object.values(value).every(([hash]) => str.read(hash)));
 
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 const VOUCH = { vouch: count };
+// For fields that were left out, if a later one is there.
+const BLANKS = { text_hash: 0, vouch: 0, wording: null };
+const WORDING = { wording: wordingOrNil };
 /** An `Ack` at this position is a `Wait`. */
 const NOWHERE = 65535;
 
 const MESSAGES = [
   [0, "Hello", { version: count, cell: count, credential: str, tokenizer: wide, prefixes: wide }, { relays: bool }],
-  [1, "Ask", { ticket: count, request }, VOUCH],
+  [1, "Ask", { ticket: count, request }, VOUCH, WORDING],
   [
     2,
     "Resume",
     { ticket: count, session: bin, position: count, waited_ms: count, from_cell: countOrNil },
     { text_hash: wide },
     VOUCH,
+    WORDING,
+    { vouch_there: count },
   ],
   [
     3,
@@ -85,7 +92,7 @@ const MESSAGES = [
   ],
   [4, "Alive", { stamp: countOrNil, held_ms: count }, { lost: bool }],
   [5, "Leave", {}],
-  [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH, { marks: str }],
+  [8, "Compose", { ticket: count, request, version: wide, passages: array }, VOUCH, WORDING, { marks: str }],
   [9, "Find", { version: count, station: str, credential: str }],
   [10, "Enquire", { serial: count }],
   [11, "Look", { text: bool }],
@@ -101,15 +108,21 @@ const MESSAGES = [
   ],
   [17, "Admit", { ticket: count, session: bin }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
-  [18, "Wait", { ticket: count, position: count, tokens, finish: count, stamp: count, order, reason: str }],
+  [
+    18,
+    "Wait",
+    { ticket: count, position: count, tokens, finish: count, stamp: count, order, reason: str },
+    { term: listOf(count) },
+  ],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
-  [20, "Error", { ticket: count, code: str, message: str }],
+  [20, "Error", { ticket: count, code: str, message: str }, { wording, servers: listOf(str) }],
   [24, "Prefixes", { version: wide, texts }],
   [
     25,
     "Found",
     { station: str, cell: count, servers: listOf(str), model: str, tokenizer: wide, context_tokens: count, files },
     { better: listOf(str) },
+    WORDING,
   ],
   [26, "Kept", { serial: count, retention_s: count, erasures: listOf(bin) }],
   [27, "Posted", { version: str, text: strOrNil, tools: str }],
@@ -123,7 +136,8 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 export function encode(message) {
   const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
-  return encoder.encode([tag, ...write("marks" in message ? { vouch: 0, ...message } : message)]);
+  const needsBlanks = ["wording", "marks", "vouch_there"].some((name) => name in message);
+  return encoder.encode([tag, ...write(needsBlanks ? { ...BLANKS, ...message } : message)]);
 }
 
 const [FOLLOWS, SHAPED, TOKENS] = [1 << 14, 1 << 13, 1 << 16];

@@ -119,3 +119,62 @@ test("known servers are asked only for a station by name, since each has another
   assert.equal((await rider({ knownServers: servers })).station, "usual");
   await assert.rejects(rider({ station: "", knownServers: servers, patienceMs: 900 }), /a: it is down/);
 });
+
+/** The station's server runs the pilot's model, but its cell gives the usual one, which replies with one token. */
+async function changedCell(t) {
+  const wordings = { "ws://pilot": { template: 1, name: 1 }, "ws://usual": { template: 2, name: 2 } };
+  const admitted = [];
+  class WebSocket {
+    constructor(url) {
+      this.url = url;
+      setTimeout(() => this.onopen?.());
+    }
+    send(bytes) {
+      const say = (message) => setTimeout(() => this.onmessage?.({ data: encode(message) }));
+      const { type, ticket, request, wording } = decode(bytes);
+      const [model, servers] = [this.url.slice(5), [this.url]];
+      const files = { "text.json": [Buffer.from(model).toString("hex"), 1] };
+      const found = { station: model, cell: 0, servers, model, tokenizer: 1, context_tokens: 0, files, better: [] };
+      if (type === "Find") say({ type: "Found", ...found, wording: wordings[this.url] });
+      if (type === "Hello") say({ type: "Status", epoch: 1, serving: true, servers, padding: 0 });
+      if (type !== "Ask") return;
+      const usual = { wording: wordings["ws://usual"], servers: ["ws://pilot", "ws://usual"] };
+      if (wording?.template === 1) return say({ type: "Error", ticket, code: "other_model", message: "", ...usual });
+      admitted.push(request.prompt);
+      const order = { send_at: 0, step: 0, send_max: 0, draft_max: 0 };
+      say({ type: "Admit", ticket, session: new Uint8Array(12) });
+      say({ type: "Ack", ticket, position: 0, tokens: [7], finish: 1, stamp: 0, order });
+    }
+    close() {}
+  }
+  const fetch = t.mock.method(globalThis, "fetch", async (url) => {
+    const template = Buffer.from(url.searchParams.get("file"), "hex").toString();
+    return Response.json({ template, opening: "", controls: {}, stop_strings: [], pieces: [] });
+  });
+  const client = await connect({ url: "ws://pilot", token: "ada", WebSocket });
+  t.after(() => client.close());
+  return { client, admitted, fetch, chat: () => client.chat({ messages: [{ role: "user", content: "Hi" }] }) };
+}
+
+test("a chat is written again if the cell has begun to give another model", async (t) => {
+  const { client, admitted, chat } = await changedCell(t);
+  const reply = chat();
+  await reply.whole();
+  assert.deepEqual([admitted, reply.tokens, client.model, client.station], [["usual"], [7], "usual", "pilot"]);
+});
+
+test("a chat can be cancelled while the other model's template is on its way", async (t) => {
+  const { admitted, fetch, chat } = await changedCell(t);
+  const reply = chat();
+  fetch.mock.mockImplementation(() => new Promise(() => reply.cancel()));
+  await reply.whole();
+  assert.deepEqual([admitted, reply.finish], [[], "cancelled"]);
+});
+
+test("a chat that was saved before it began is not given to another model", async (t) => {
+  const [before, after] = [await changedCell(t), await changedCell(t)];
+  const reply = before.chat();
+  reply.cancel();
+  await assert.rejects(after.client.resume(JSON.parse(JSON.stringify(reply.saved))).whole(), { code: "other_model" });
+  assert.deepEqual([after.admitted, after.client.model], [[], "usual"]);
+});

@@ -15,10 +15,12 @@ from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.main import INTERRUPTED
 from draftcell.cli.options import ReplyTokens, Temperature, within
 from draftcell.cli.screen import ReplyScreen, printable
-from draftcell.client import Client, ClientError, Finish, Request, RequestError, chat_blocks
+from draftcell.client import Client, ClientError, Finish, OtherModelError, Request, RequestError, chat_blocks
+from draftcell.gateway.stations import Stations
 from draftcell.models.chats import escaped_reply
 from draftcell.models.text import ChatMessage, ReplyText, Text
 from draftcell.protocol.requests import ENGINE_FAILED
+from draftcell.protocol.wording import Wording
 
 HINT_AFTER_S = 2.0
 
@@ -61,14 +63,24 @@ def chat(
     async def connect() -> Client:
         return source.client()
 
+    async def take_turn(stations: Stations, line: str) -> None:
+        while True:
+            conversation.text, wording = stations.model.text, stations.model.wording
+            turn = Turn(client, conversation.text, notes, seed, temperature, wording)
+            try:
+                return await turn.take(conversation, line)
+            except OtherModelError as other:
+                await stations.follow(other)
+                if turn.tokens:  # its first part is showing
+                    raise
+
     # The loop runs only during a reply, so that the prompt is a plain `input` with its editing and its Ctrl-C.
     with asyncio.Runner() as runner:
         client = runner.run(connect())
         try:
             for line in _questions(interactive) if question is None else [question]:
                 try:
-                    turn = Turn(client, text, notes, seed, temperature)
-                    runner.run(turn.take(conversation, line))
+                    runner.run(take_turn(source.stations, line))
                 except (ClientError, KeyboardInterrupt) as error:
                     notes.print(printable(f"draftcell: {error}" if str(error) else "stopped"), soft_wrap=True)
                     if not interactive:
@@ -89,7 +101,7 @@ class Said(NamedTuple):
 
 class Conversation:
     def __init__(self, text: Text, system: str | None, max_tokens: int) -> None:
-        self._text = text
+        self.text = text
         self._max_tokens = max_tokens
         self._opening = [ChatMessage("system", system)] if system else []
         self._turns: list[ChatMessage] = []
@@ -103,9 +115,9 @@ class Conversation:
         """
         turns, reply, left = [*self._turns, ChatMessage("user", line)], "", self._max_tokens
         while True:
-            prefix, prompt = chat_blocks(self._text, self._opening + turns)
-            prompt += reply and escaped_reply(self._text, reply)
-            size, last = self._text.count("".join(prefix) + prompt), len(turns) == 1
+            prefix, prompt = chat_blocks(self.text, self._opening + turns)
+            prompt += reply and escaped_reply(self.text, reply)
+            size, last = self.text.count("".join(prefix) + prompt), len(turns) == 1
             try:
                 if last or size + left <= self._context_tokens:
                     said = await answer(prefix, prompt, left)
@@ -143,7 +155,16 @@ def _explain_wait(client: Client, notes: Console) -> None:
 class Turn:
     """Shows one reply, which may take more than one request."""
 
-    def __init__(self, client: Client, text: Text, notes: Console, seed: int | None, temperature: float) -> None:
+    def __init__(
+        self,
+        client: Client,
+        text: Text,
+        notes: Console,
+        seed: int | None,
+        temperature: float,
+        wording: Wording | None = None,
+    ) -> None:
+        self._wording = wording
         self._client = client
         self._text = text
         self._notes = notes
@@ -151,7 +172,7 @@ class Turn:
         self._stack = ExitStack()
         self._screen: ReplyScreen | None = None
         self._began, self._first_s = time.monotonic(), 0.0
-        self._tokens, self._accepted, self._finish = 0, 0, Finish.NOT_YET
+        self.tokens, self._accepted, self._finish = 0, 0, Finish.NOT_YET
         self._servers: list[str] = []
 
     async def take(self, conversation: Conversation, line: str) -> None:
@@ -162,15 +183,15 @@ class Turn:
             self._notes.print("draftcell: the reply is cut short, as the question fills the model", soft_wrap=True)
         if self._notes.is_terminal:
             cut, servers = " (the limit)" if self._finish == Finish.LENGTH else "", " then ".join(self._servers)
-            rate = f"{self._tokens / (time.monotonic() - self._began):.0f} a second, the first in {self._first_s:.2f} s"
-            note = f"{self._tokens} tokens{cut}, {rate}, {self._accepted} drafted here, from {servers}"
+            rate = f"{self.tokens / (time.monotonic() - self._began):.0f} a second, the first in {self._first_s:.2f} s"
+            note = f"{self.tokens} tokens{cut}, {rate}, {self._accepted} drafted here, from {servers}"
             self._notes.print(printable(note), style="italic cyan")
 
     async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Said:
         client, settled, parts = self._client, ReplyText(self._text), []
         seed = secrets.randbits(63) if self._seed is None else self._seed
         request = Request(prompt, seed, max_tokens, self._temperature, (), prefix)
-        with client.ask(request, new=self._seed is None) as reply:
+        with client.ask(request, new=self._seed is None, wording=self._wording) as reply:
             hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, self._notes)
             try:
                 await reply.admission()
@@ -190,7 +211,7 @@ class Turn:
             except RequestError as error:  # it was admitted, so a shorter history is no cure, and text may be showing
                 raise ClientError(str(error)) from error
         count, self._finish = len(reply.tokens), reply.finish
-        self._tokens += count
+        self.tokens += count
         self._accepted += reply.accepted
         if not (crowded := reply.finish == Finish.LENGTH and count < max_tokens):  # or it may end in half a character
             parts.append(settled.flush())

@@ -16,17 +16,21 @@ from draftcell.cli.screen import printable
 from draftcell.cli.token_file import TokenFile, is_staff
 from draftcell.client import Client, ClientError, find_station, load_drafter, load_text, phone_tls
 from draftcell.client.credential import TokenSource
+from draftcell.client.errors import DeniedError, OtherModelError
 from draftcell.client.phone import check_station
+from draftcell.client.station import find_model
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.base import Drafter, RankedDrafter
-from draftcell.models.load import STAND_IN, is_table
+from draftcell.models.load import STAND_IN, for_many_users, is_table
+from draftcell.models.names import wording_of
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
 from draftcell.models.standin.drafter import HashDrafter
-from draftcell.models.text import Text
+from draftcell.models.text import Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
+from draftcell.protocol.wording import Wording
 from draftcell.settings import Fleet, ModelSettings, cell_urls, load_fleet
 
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
@@ -84,7 +88,7 @@ class Phones:
                 asyncio.run(self._find_stations(options.url, stations or [""]))
             except (ClientError, ValueError) as error:
                 raise UserError(printable(str(error))) from None
-        self.model, self.text, _ = self.stations.models[self.stations.cell]
+        self.model, self.text, self.stations.load = self.stations.model.name, self.stations.model.text, self._load
         self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
 
     def _read_stations(self, fleet: Fleet | None, stations: Sequence[str]) -> None:
@@ -105,7 +109,9 @@ class Phones:
             name = options.model if options.model and model.name == self._target.name else model.name
             context_tokens = model.context_tokens if name == model.name != STAND_IN else None
             with self._unless_elsewhere(number):
-                self.stations.models[number] = Model(name, text_of(name), context_tokens)
+                text = text_of(name)
+                wording = wording_of(model.name, text) if fleet else Wording(template_sum(text))
+                self.stations.models[number] = Model(name, text, context_tokens, wording)
 
     def _unless_elsewhere(self, cell: int) -> contextlib.AbstractContextManager[None]:
         """A model that this machine lacks stops only a move to its cell, if that is another."""
@@ -126,8 +132,36 @@ class Phones:
                 if (text := texts[key]) is None:
                     advice = "install it here, and name it with --model"
                     raise UserError(printable(f"the fleet's model is {each.model}: {advice}"))
-                self.stations.models[each.cell] = Model(named or each.model, text, each.context_tokens)
+                wording = wording_of(each.model, text)
+                self.stations.models[each.cell] = Model(named or each.model, text, each.context_tokens, wording)
         self._published = None if options.drafter else await first.ngrams()
+
+    async def _load(self, other: OtherModelError) -> Model:
+        """The model that a cell has begun to give. Only a fleet file has its whole name, or may name a plug-in."""
+        if (filed := await asyncio.to_thread(self._filed_model, other.wording)) is not None:
+            return filed
+        found = await find_model(other, self._credential(0), self._tls, self._options.patience_s)
+        last = self.stations.model
+        try:
+            text = last.text if 0 != last.wording.template == other.wording.template else await found.text()
+        except UserError as error:
+            raise DeniedError(printable(str(error))) from None
+        if text is None:
+            raise DeniedError(
+                printable(f"the cell's model is now {found.model}: start again, and name it with --model")
+            )
+        name = last.name if last.wording.name == other.wording.name else found.model
+        return Model(name, text, found.context_tokens, other.wording)
+
+    def _filed_model(self, wording: Wording) -> Model | None:
+        with contextlib.suppress(UserError):  # the file or the model may not be on this machine
+            fleet = load_fleet(self._fleet_file) if self._fleet_file else None
+            for model in filter(None, (fleet.model, fleet.pilot.model if fleet.pilot else None) if fleet else ()):
+                if wording_of(model.name, None).fits(wording):
+                    text = for_many_users(model.name, None)
+                    if wording_of(model.name, text) == wording:
+                        return Model(model.name, text, model.context_tokens, wording)
+        return None
 
     async def _locate(self, cell: int) -> Sequence[str]:
         """An edit may have given the cell other addresses since the start. Phones that ask together share one look."""

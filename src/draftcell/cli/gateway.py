@@ -115,7 +115,7 @@ def gateway(
     distinct = {id(model.text): model for model in models.values()}
     texts = {key: for_many_users(model.name, model.text) for key, model in distinct.items()}
     models |= {cell: model._replace(text=texts[id(model.text)]) for cell, model in models.items()}
-    model = models[source.stations.cell]
+    model = source.stations.model
     prepare()
 
     async def run() -> None:

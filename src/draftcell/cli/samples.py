@@ -14,10 +14,11 @@ from rich.progress import track
 
 from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.options import ReplyTokens, Temperature, within
-from draftcell.client import Client, ClientError, RefusedError, Request, RequestError, chat_blocks
+from draftcell.client import Client, ClientError, OtherModelError, RefusedError, Request, RequestError, chat_blocks
 from draftcell.errors import UserError
+from draftcell.gateway.stations import Stations
 from draftcell.jsonlines import read_lines
-from draftcell.models.text import ChatMessage
+from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.textfile import read_text
 
@@ -72,10 +73,9 @@ def samples(
     async def ride(number: int, waiting: Iterator[str], file: IO[bytes]) -> None:
         async with source.client(number) as client:
             for question in waiting:
-                prefix, prompt = chat_blocks(source.text, [*opening, ChatMessage("user", question)])
-                request = Request(prompt, secrets.randbits(63), max_tokens, temperature, (), prefix)
+                turns = [*opening, ChatMessage("user", question)]
                 try:
-                    reply = await _whole(client, request)
+                    reply = await _whole(client, source.stations, turns, max_tokens, temperature)
                 except RequestError as error:
                     refused.append(question)
                     print(f"draftcell: {questions}: {question[:40]!r}: {error}", file=sys.stderr)
@@ -99,10 +99,17 @@ def samples(
     sys.exit(bool(refused))
 
 
-async def _whole(client: Client, request: Request) -> str:
+async def _whole(
+    client: Client, stations: Stations, turns: list[ChatMessage], max_tokens: int, temperature: float
+) -> str:
     """A full cell is waited for, since riders come first."""
     while True:
+        _, text, _, wording = stations.model
+        prefix, prompt = chat_blocks(text, turns)
+        request, settled = Request(prompt, secrets.randbits(63), max_tokens, temperature, (), prefix), ReplyText(text)
         try:
-            return "".join([piece async for piece in client.ask(request).text()])
+            return settled.feed([token async for token in client.ask(request, wording=wording)]) + settled.flush()
+        except OtherModelError as other:
+            await stations.follow(other)
         except RefusedError as refusal:
             await asyncio.sleep(refusal.retry_s)

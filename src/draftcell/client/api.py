@@ -12,20 +12,21 @@ from msgspec import Struct
 
 from draftcell.client.addresses import is_encrypted
 from draftcell.client.credential import Renewable, TokenSource
-from draftcell.client.errors import ClientError, DeniedError, RefusedError, UnavailableError
+from draftcell.client.errors import ClientError, DeniedError, OtherModelError, RefusedError, UnavailableError
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import ANSWER_WITHIN_S, Listener
-from draftcell.client.station import find_station
+from draftcell.client.station import find_model, find_station
 from draftcell.client.tls import system_tls
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.notices import Notice
-from draftcell.models.text import ReplyText, Text
+from draftcell.models.text import ReplyText, Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import Finish, Kept, Request
+from draftcell.protocol.wording import Wording
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
 LOOK_EVERY_S = 0.01
@@ -54,8 +55,11 @@ class Reply(Listener):
         patience_s: float,
         seat_within_s: float,
         new: bool = False,
+        wording: Wording | None = None,
+        learn: Callable[[OtherModelError], Awaitable[None]] | None = None,
     ) -> None:
         self._phone = phone
+        self._learn = learn
         self._text = text
         self._patience_s = patience_s
         self._seat_within_s = seat_within_s
@@ -66,7 +70,7 @@ class Reply(Listener):
         self._read = 0
         self._settled: ReplyText | None = None  # it holds text back, which the next loop must get
         self._drafts_wanted = False
-        self._session = phone.ask(request, self, new)
+        self._session = phone.ask(request, self, new, wording)
         self._patience = Patience(clock, patience_s, self._give_up, self._session.uploading)
 
     @property
@@ -96,8 +100,7 @@ class Reply(Listener):
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
         while self._session.id is None and not self._session.finish:
-            if self._error is not None:
-                raise self._error
+            await self._raise_if_failed()
             await self._wait()
 
     async def updates(self, *, drafts: bool = True) -> AsyncIterator[Update]:
@@ -110,9 +113,8 @@ class Reply(Listener):
                 final, draft = session.tokens[self._read :], list(session.draft.tokens)
                 self._read += len(final)
                 yield Update(final, list(draft))
-            elif self._error is not None:
-                raise self._error
             elif session.over:
+                await self._raise_if_failed()
                 return
             else:
                 await self._wait()
@@ -136,6 +138,12 @@ class Reply(Listener):
                 yield session.tokens[self._read - 1]
             else:
                 await self._wait()
+        await self._raise_if_failed()
+
+    async def _raise_if_failed(self) -> None:
+        if isinstance(self._error, OtherModelError) and (learn := self._learn) is not None:
+            await learn(self._error)
+            self._learn = None
         if self._error is not None:
             raise self._error
 
@@ -222,7 +230,8 @@ class Client:
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
-        self.text = text
+        self._text, self._template = text, template_sum(text)
+        self._template_in_use = self._template  # of the text that the app has
         self._clock = RealClock()
         self._patience_s = patience_s
         self._reply: Reply | None = None
@@ -234,6 +243,7 @@ class Client:
         token = credential if isinstance(credential, str) else Renewable(credential)
         self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
         self._phone.told, self._phone.astray = self._told, self._astray
+        self._find_model = partial(find_model, credential=credential, tls=tls, patience_s=patience_s, network=network)
         self._locate = locate
         self._locating: asyncio.Task[None] | None = None
         self._kept, self._answered, self._enquiring = USUALLY_KEPT, asyncio.Event(), asyncio.Lock()
@@ -254,7 +264,7 @@ class Client:
         """A client at that station. Unless given its own, it has the fleet's tokenizer and any published n-grams."""
         find = partial(find_station, url, station, credential, tls=tls, patience_s=patience_s)
         found = await find()
-        text = text or await found.text()
+        own_text, text = text, text or await found.text()
         if drafter is None and (table := await found.ngrams()) is not None:
             drafter = NgramDrafter(table, text)
 
@@ -263,7 +273,19 @@ class Client:
             return again.servers if again and again.cell == cell else ()
 
         phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s)
-        return phone(found.servers, credential, cell=found.cell, locate=locate)
+        client = phone(found.servers, credential, cell=found.cell, locate=locate)
+        client._template_in_use = template_sum(own_text)
+        return client
+
+    @property
+    def text(self) -> Text | None:
+        """The model's tokenizer and chat template, which `OtherModelError` replaces.
+
+        A request counts as written with the text that the app last took from here, or else gave the client.
+        So an app that keeps an old one goes on getting that error, and one that has none never does.
+        """
+        self._template_in_use = self._template
+        return self._text
 
     @property
     def primary(self) -> str | None:
@@ -271,15 +293,24 @@ class Client:
         line = self._phone.links.primary
         return None if line is None else line.url
 
-    def ask(self, request: Request, *, new: bool = False, seat_within_s: float = math.inf) -> Reply:
+    def ask(
+        self, request: Request, *, new: bool = False, seat_within_s: float = math.inf, wording: Wording | None = None
+    ) -> Reply:
         """Start a reply. If refused it asks again when told, unless those waits add up to over `seat_within_s`.
 
         Say `new` if this rider has never made the request, as when the seed was just drawn. Any other request waits
         at a cell that is in doubt, since a missing server may hold a reply to it.
+        A caller that keeps models' texts itself gives the `wording` of the one that it used.
         """
         self._check_open()
-        self._reply = Reply(self._clock, self._phone, self.text, request, self._patience_s, seat_within_s, new)
+        own = Wording(self._template_in_use) if self._template_in_use else None
+        how = self._patience_s, seat_within_s, new, wording or own, None if wording else self._learn
+        self._reply = Reply(self._clock, self._phone, self._text, request, *how)
         return self._reply
+
+    async def _learn(self, other: OtherModelError) -> None:
+        if other.wording.template != self._template and (text := await (await self._find_model(other)).text()):
+            self._text, self._template = text, other.wording.template
 
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""

@@ -1,5 +1,10 @@
 """The ways in which a reply can fail. Failovers and lost links are not among them."""
 
+from collections.abc import Sequence
+
+from draftcell.protocol.phone import OTHER_MODEL
+from draftcell.protocol.wording import Wording
+
 
 class ClientError(Exception):
     """The reply will not go on. The tokens that it has shown are still final."""
@@ -15,6 +20,15 @@ class RequestError(ClientError):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
         self.code = code
+
+
+class OtherModelError(RequestError):
+    """The prompt was written for another model than the cell now gives, which runs on `servers`."""
+
+    def __init__(self, message: str, wording: Wording, servers: Sequence[str]) -> None:
+        super().__init__(OTHER_MODEL, message)
+        self.wording = wording
+        self.servers = servers
 
 
 class RefusedError(ClientError):

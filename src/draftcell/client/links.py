@@ -182,6 +182,9 @@ class Links:
         """Every address that it knows has failed, so the cell may have others by now."""
         return self._needed and self.primary is None and {*self._members, *self._seeds} <= self._failed
 
+    def safe(self, servers: Sequence[str]) -> list[str]:
+        return no_weaker(servers[:MOST_MEMBERS], self._seeds)
+
     def relocate(self, servers: Sequence[str]) -> None:
         if self.astray and {*servers} - self._failed:
             self._members = self._seeds = list(servers)
@@ -393,7 +396,7 @@ class Links:
 
     def _learn(self, line: Line, status: Status) -> None:
         """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
-        opened, listed = line.status is None, no_weaker(status.servers[:MOST_MEMBERS], self._seeds)
+        opened, listed = line.status is None, self.safe(status.servers)
         relay_ended = line.relayed and not status.relayed
         if relay_ended and line is self._last_primary:
             self._last_primary = None  # its server may be about to serve, so the link is worth keeping

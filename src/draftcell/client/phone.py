@@ -32,6 +32,7 @@ from draftcell.protocol.phone import (
     encode,
     handed_ticket,
 )
+from draftcell.protocol.wording import Wording
 
 TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
 BY_DATE = "the token has expired", "the token's exp", "the token's iat"  # and when it rests on the server's clock
@@ -124,13 +125,13 @@ class Phone:
                 else:
                     drafter.begin(BLANK, (), lambda token: None)
 
-    def ask(self, request: Request, listener: Listener, new: bool = False) -> Session:
+    def ask(self, request: Request, listener: Listener, new: bool = False, wording: Wording | None = None) -> Session:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
         place = self._places.of(request := checked_request(request))
         self.denial = None
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), place
-        session = Session(self._clock, self.links, self._drafting, *asking, request, listener)
+        session = Session(self._clock, self.links, self._drafting, *asking, request, listener, wording)
         self._latest = session
         try:
             self.links.need(True)

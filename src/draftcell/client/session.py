@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from draftcell.client.drafting import LARGEST_COUNT, Drafting
-from draftcell.client.errors import ClientError, ContradictionError, RequestError
+from draftcell.client.errors import ClientError, ContradictionError, OtherModelError, RequestError
 from draftcell.client.links import TICK_S, Links
 from draftcell.client.places import Place
 from draftcell.client.quoting import Quoter
@@ -22,6 +22,7 @@ from draftcell.protocol.phone import (
     Finish,
     Leave,
     NamingAdmit,
+    OtherModel,
     Refuse,
     Request,
     Resume,
@@ -31,6 +32,7 @@ from draftcell.protocol.phone import (
     encode_resume,
 )
 from draftcell.protocol.requests import objection
+from draftcell.protocol.wording import Wording
 from draftcell.sessions.running_hash import hash_of
 
 ANSWER_WITHIN_S = 3.0
@@ -94,6 +96,7 @@ class Session:
         place: Place,
         request: Request,
         to: Listener,
+        wording: Wording | None = None,
     ) -> None:
         self.ticket = next_ticket()
         self.request = request
@@ -112,6 +115,7 @@ class Session:
         self._next_ticket = next_ticket
         self._voucher = voucher
         self._place = place
+        self._wording = wording
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
         self._asks = 0  # that have gone up, less those that were refused
         self._repeats = 0
@@ -162,6 +166,8 @@ class Session:
             self._wait(message.reason)
         elif isinstance(message, Refuse):
             self._refuse(message)
+        elif isinstance(message, OtherModel):
+            self.end(OtherModelError(message.message, message.wording, self._links.safe(message.servers)))
         elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
             self._place.session, self.ticket = None, self._next_ticket()  # the app did ask, so it may start over
             self._ask()
@@ -194,13 +200,14 @@ class Session:
         if (resumed := self._resumed) is None:
             self._asks += 1
             ask = self._quoter.ask(self.ticket, self.request, self._misses)
-            data = encode_ask(msgspec.structs.replace(ask, vouch=vouch))
+            data = encode_ask(msgspec.structs.replace(ask, vouch=vouch, wording=self._wording))
         else:
             waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
             text_hash = hash_of(array("I", self.tokens)) if self.tokens else None
             from_cell = None if self._place.cell == self._cell else self._place.cell
             place = resumed, len(self.tokens), waited_ms, from_cell, text_hash
-            data = encode_resume(Resume(self.ticket, *place, vouch=vouch))
+            wording = None if self.tokens else self._wording  # the first token settles a reply's model
+            data = encode_resume(Resume(self.ticket, *place, vouch=vouch, wording=wording))
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer

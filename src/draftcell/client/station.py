@@ -12,7 +12,7 @@ import msgspec
 
 from draftcell.client.addresses import is_encrypted, no_weaker
 from draftcell.client.credential import Renewable, TokenSource
-from draftcell.client.errors import DeniedError, UnavailableError
+from draftcell.client.errors import DeniedError, OtherModelError, UnavailableError
 from draftcell.client.links import OPEN_WITHIN_S, REDIAL_S
 from draftcell.client.patience import awake_timeout
 from draftcell.client.phone import is_server
@@ -40,7 +40,7 @@ class Station:
         self.name, self.cell, self.model = found.station, found.cell, found.model
         self.context_tokens = found.context_tokens or None
         self.servers = no_weaker(found.servers, [url])
-        self.files = found.files
+        self.files, self.wording = found.files, found.wording
         self._url, self._tokenizer = url, found.tokenizer
         self._tls, self._patience_s, self._cache = tls, patience_s, cache
         if not self.servers:
@@ -100,7 +100,7 @@ async def find_station(
         raise ValueError(f"a station's name may have {MAX_STATION_CHARS} characters at most")
     tls = tls or (system_tls() if is_encrypted(address) else None)
     network = network or WebSocketNetwork(tls)
-    tokens = Renewable((lambda: credential) if isinstance(credential, str) else credential)
+    tokens = _tokens(credential)
     answer: Found | str = "no answer"
     try:
         async with awake_timeout(patience_s):
@@ -114,6 +114,26 @@ async def find_station(
         if isinstance(found := await _Enquiry().make(network, other, station, tokens), Found) and not found.better:
             return Station(other, found, tls, patience_s, cache)
     return Station(address, answer, tls, patience_s, cache)
+
+
+async def find_model(
+    other: OtherModelError,
+    credential: str | TokenSource,
+    tls: ssl.SSLContext | None,
+    patience_s: float,
+    network: Network | None = None,
+) -> Station:
+    """The station of a server that runs the model, for its files. A server publishes only its own model's."""
+    for url in other.servers:
+        tls = tls or (system_tls() if is_encrypted(url) else None)
+        found = await _Enquiry().make(network or WebSocketNetwork(tls), url, "", _tokens(credential))
+        if isinstance(found, Found) and found.wording == other.wording:
+            return Station(url, found, tls, patience_s, None)
+    raise UnavailableError("the cell now gives another model, and none of that model's servers has answered")
+
+
+def _tokens(credential: str | TokenSource) -> Renewable:
+    return Renewable((lambda: credential) if isinstance(credential, str) else credential)
 
 
 class _Enquiry:

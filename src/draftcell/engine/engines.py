@@ -16,10 +16,13 @@ from draftcell.engine.lending.placement import Placement
 from draftcell.pool.forecast import ROUND_S
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
+from draftcell.protocol.phone import OTHER_MODEL, OtherModel
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 from draftcell.sessions.table import Table
 
 BACKED = 2  # verifiers
+NAMED = 3  # servers, from which a phone may fetch a model's text
+WRITE_AGAIN = "the prompt was written for another model than the cell now gives; write it again"
 AWAY_S = 30  # of service, for which an unfinished reply with no seat counts as running: a client's usual patience.
 
 
@@ -73,6 +76,13 @@ class Engines:
 
     def choose(self, tokenizer: int) -> Engine | None:
         return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
+
+    def describe(self, engine: Engine, ticket: int) -> OtherModel:
+        """For a phone whose request was written for another."""
+        names = [""] * (self._reach().own.wording == engine.wording)
+        names += [each.name for each in self.verifiers(engine.identity) if each.stock.engine.wording == engine.wording]
+        urls = list(filter(None, map(self._reach().url_of, names[:NAMED])))
+        return OtherModel(ticket, OTHER_MODEL, WRITE_AGAIN, engine.wording, urls)
 
     def verifiers(self, engine: int) -> list[Helper]:
         """The helpers that could check its sessions now, best first."""

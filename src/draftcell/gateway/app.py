@@ -15,7 +15,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import Client, ClientError, RequestError, UnavailableError
+from draftcell.client import Client, ClientError, OtherModelError, RequestError, UnavailableError
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Source
@@ -39,6 +39,7 @@ from draftcell.protocol.requests import TOO_LONG, objection
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
+WRITINGS = 3  # of one request, since the cell's model may change again meanwhile
 COMPLETION_TOKENS = 256
 RESPONSE_TOKENS = 1024  # the Agents SDK sets no limit, and raises if a response reaches one
 NO_STAFF = "service_tier cannot be priority, since this gateway has neither --staff-phones nor --staff-token-file"
@@ -58,7 +59,8 @@ class Asked(NamedTuple):
     shape: Callable[[Source], Answer]
     names: dict[str, str]  # what the caller's API calls the fields of `body`
     conversation: Conversation
-    model: Model
+    model: Model  # that it is written for
+    expected: Model  # of the cell, at that time
 
 
 class Gateway:
@@ -94,7 +96,7 @@ class Gateway:
 
     @property
     def _model(self) -> Model:
-        return self._stations.models[self._stations.cell] if self._stations else self._first_model
+        return self._stations.model if self._stations else self._first_model
 
     @contextlib.asynccontextmanager
     async def listening(self, host: str, port: int, tls: ssl.SSLContext | None = None) -> AsyncIterator[int]:
@@ -158,17 +160,19 @@ class Gateway:
         return web.json_response({"object": "list", "data": [self._listing()]})
 
     async def _one_model(self, http: web.Request) -> web.Response:
-        self._check_model(http.match_info["name"])
+        self._named(http.match_info["name"], [self._model])
         return web.json_response(self._listing())
 
     def _listing(self) -> dict[str, object]:
         return {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
 
-    def _check_model(self, name: str) -> None:
-        unpinned = (own := self._model.name).partition("@")[0].rstrip("/")
-        if name not in {own, unpinned, unpinned.rpartition("/")[2], *self._aliases} and "*" not in self._aliases:
-            message = f"the only model here is {own}; the gateway's --model-alias gives it other names"
-            raise ApiError(HTTPStatus.NOT_FOUND, "model_not_found", message, param="model")
+    def _named(self, name: str, models: list[Model]) -> Model:
+        for model in models:
+            unpinned = model.name.partition("@")[0].rstrip("/")
+            if name in {model.name, unpinned, unpinned.rpartition("/")[2], *self._aliases} or "*" in self._aliases:
+                return model
+        message = f"the only model here is {models[0].name}; the gateway's --model-alias gives it other names"
+        raise ApiError(HTTPStatus.NOT_FOUND, "model_not_found", message, param="model")
 
     async def _station(self, stations: Stations, http: web.Request) -> web.Response:
         return web.json_response({"cell": stations.cell, "cells": sorted(stations.servers)})
@@ -190,20 +194,11 @@ class Gateway:
         return await self._station(stations, http)
 
     async def _complete(self, kind: Kind, http: web.Request) -> web.StreamResponse:
-        loop = asyncio.get_running_loop()
-        answered, call = loop.create_future(), Call(self._metrics, http.path)
+        answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, http.path)
         self._under_way.add(answered)
         try:
             self._check_open()
-            data = await http.read()
-            reader = self._readers[len(data) > SHORT_BODY_BYTES]
-            read = partial(self._read, http, kind, data)
-            asked = await loop.run_in_executor(reader, read, None)
-            while not isinstance(asked, Asked):
-                asked = await loop.run_in_executor(reader, read, await asked())
-            await asked.conversation.confirm(asked.conversation.phones)
-            pool, request = self._tiers[asked.body.tier], asked.request
-            return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
+            return await self._for_the_cells_model(partial(self._answer, http, kind, await http.read(), call))
         except (ApiError, ClientError, web.HTTPClientError) as cause:
             error = _api_error(http, cause)
             call.outcome = error.code
@@ -216,16 +211,41 @@ class Gateway:
             self._under_way.remove(answered)
             answered.set_result(None)
 
+    async def _for_the_cells_model(
+        self, answer: Callable[[list[Model]], Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        """Only the cell knows which model it gives now. So a caller may also name one that it gave before."""
+        if (stations := self._stations) is None:
+            return await answer([self._model])
+        models = [stations.model, *stations.known.values()]
+        for _ in range(WRITINGS):
+            try:
+                return await answer(models)
+            except OtherModelError as other:
+                models = [await stations.follow(other)]
+        raise UnavailableError("the cell's model keeps changing")
+
+    async def _answer(
+        self, http: web.Request, kind: Kind, data: bytes, call: Call, models: list[Model]
+    ) -> web.StreamResponse:
+        loop, reader = asyncio.get_running_loop(), self._readers[len(data) > SHORT_BODY_BYTES]
+        read = partial(self._read, http, kind, data, models)
+        asked = await loop.run_in_executor(reader, read, None)
+        while not isinstance(asked, Asked):
+            asked = await loop.run_in_executor(reader, read, await asked())
+        await asked.conversation.confirm(asked.conversation.phones)
+        pool, request = self._tiers[asked.body.tier], asked.request
+        return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
+
     def _read(
-        self, http: web.Request, kind: Kind, data: bytes, shared: Shared | None
+        self, http: web.Request, kind: Kind, data: bytes, models: list[Model], shared: Shared | None
     ) -> Asked | Callable[[], Awaitable[Shared]]:
         """It can take seconds, so it must not run on the loop. If it needs shared texts, it says how to get them."""
         shape: Callable[[Source], Answer] = Completion
-        _, text, most = model = self._model
         usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory, self._access.circle(http, ""))
         try:
             body = kind.parse(data)
-            self._check_model(body.model)
+            _, text, most, _ = model = self._named(body.model, models)
             if body.tier not in self._tiers:
                 raise bad_field("service_tier", NO_STAFF)
             if shared is None and (body.prefix or body.notice):
@@ -248,10 +268,10 @@ class Gateway:
         if most is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         request = replace(request, stop=()) if body.structured() else request
-        return Asked(body, request, prompt_tokens, shape, names, conversation, model)
+        return Asked(body, request, prompt_tokens, shape, names, conversation, model, models[0])
 
     async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
-        body, request, prompt_tokens, shape, names, conversation, model = asked
+        body, request, prompt_tokens, shape, names, conversation, model, expected = asked
         if body.notice:
             await client.notice(text=True)  # so that this phone need not upload it
         if not request.prefix:
@@ -270,16 +290,19 @@ class Gateway:
                 yield data
             call.outcome = OK
 
-        with client.ask(request, new=body.draws_seed(), seat_within_s=SEAT_WITHIN_S) as call.reply:
+        new = body.draws_seed()
+        with client.ask(request, new=new, seat_within_s=SEAT_WITHIN_S, wording=model.wording) as call.reply:
             # The status is held back until here, so that a refusal is one that the caller's library retries.
             try:
                 await call.reply.admission()
+            except OtherModelError:
+                raise
             except RequestError as error:
                 if error.code == ERASED_SINCE:
                     await conversation.confirm({client})
                     return await self._ask(http, asked, call, client)
                 raise from_client(error, body.grammar_field()).renamed(names) from None
-            if model != self._model:
+            if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
             conversation.origins.add((client, call.reply.erasures))
             controls = model.text.controls.values()

@@ -1,10 +1,13 @@
 """The stations that a gateway may be at."""
 
-from collections.abc import Mapping, Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from draftcell.client import OtherModelError
 from draftcell.models.text import Text
+from draftcell.protocol.wording import Wording
 
 
 class Model(NamedTuple):
@@ -13,6 +16,7 @@ class Model(NamedTuple):
     name: str
     text: Text
     context_tokens: int | None
+    wording: Wording = Wording()
 
 
 @dataclass
@@ -23,3 +27,23 @@ class Stations:
     cell: int
     names: Mapping[str, int] = field(default_factory=dict)  # the cells of those that were found by name
     models: dict[int, Model] = field(default_factory=dict)  # by cell, since a pilot's have their own
+    load: Callable[[OtherModelError], Awaitable[Model]] | None = None
+    known: dict[Wording, Model] = field(default_factory=dict)  # all that a cell has given, and may give again
+    _loading: dict[Wording, asyncio.Future[Model]] = field(default_factory=dict)
+
+    @property
+    def model(self) -> Model:
+        return self.models[self.cell]
+
+    async def follow(self, other: OtherModelError) -> Model:
+        """Take the model that the cell now gives. Requests share one load, which outlasts a caller who hangs up."""
+        wording, cell = other.wording, self.cell
+        self.known.setdefault(self.model.wording, self.model)
+        if wording not in self.known:
+            if self.load is None:
+                raise other
+            if (loading := self._loading.get(wording)) is None or (loading.done() and loading.exception()):
+                loading = self._loading[wording] = asyncio.ensure_future(self.load(other))
+            self.known[wording] = await asyncio.shield(loading)
+        self.models[cell] = self.known[wording]
+        return self.known[wording]

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from draftcell.protocol import limits
+from draftcell.protocol.wording import Wording
 
 VERSION = 1
 SESSION_ID_BYTES = 12
@@ -159,9 +160,14 @@ class Find(Message, tag=9):
 
 
 class Vouching(Message, kw_only=True):
-    """A last field. By repeating `Status.doubt`, a phone says that it was never shown more than it names."""
+    """Last fields. By repeating `Status.doubt`, a phone says that it was never shown more than it names."""
 
     vouch: Count = 0
+    wording: Wording | None = None  # only a model that fits it may begin the reply
+
+
+class Moving(Vouching, kw_only=True):
+    vouch_there: Count = 0  # for the other cell that a `Doubted` named
 
 
 class Ask(Vouching, tag=1):
@@ -206,7 +212,7 @@ class Compose(_Passages, kw_only=True):
     marks: str = ""  # of the notices in the blocks that it quotes, which are still in use
 
 
-class Resume(Vouching, tag=2):
+class Resume(Moving, tag=2):
     ticket: Count
     session: SessionId
     position: Count
@@ -312,6 +318,12 @@ class Wait(Message, tag=18, omit_defaults=False):
     reason: str = ""
 
 
+class Doubted(Wait, tag=18):
+    """The cell that has the reply is another, and is in doubt. The phone may vouch to it through this one."""
+
+    term: tuple[Count, int, Count] | None = None  # that cell, its primary's epoch, and its `Status.doubt`
+
+
 class Refuse(Message, tag=19):
     """Only a new request is ever refused."""
 
@@ -326,6 +338,13 @@ class Error(Message, tag=20):
     ticket: int
     code: str  # "bad_request", "unknown_session", "position_not_saved", "text_differs" or "replaced"
     message: str
+
+
+class OtherModel(Error, tag=20):
+    """The cell gives a model that the request's wording does not fit."""
+
+    wording: Wording
+    servers: list[str]  # that run it, and so publish its files
 
 
 class Prefixes(Message, tag=24):
@@ -355,6 +374,7 @@ class Found(Message, tag=25):
     context_tokens: int  # 0 for no limit
     files: dict[str, File]  # each is at the URL that was dialled, with ?file=SHA256
     better: list[str] = []  # servers to ask instead, since they run the station's model and this one does not
+    wording: Wording | None = None
 
 
 class Kept(Message, tag=26):
@@ -369,7 +389,10 @@ class Kept(Message, tag=26):
 
 
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
+OTHER_MODEL = "other_model"  # an error's code
 ERASED_SINCE = "erased"  # an error's code, for `Circle.erasures`
+# A wait's reason, after which a request that was only repeated may start over.
+LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept"
 
 FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire | Look
 Answer = Admit | Ack | Wait | Refuse | Error
@@ -392,7 +415,10 @@ class Reader:
     def decode(self, data: bytes) -> ToPhone:
         message: ToPhone = self._decode(data)
         if isinstance(message, Ack) and message.position == NOWHERE:
-            return msgspec.msgpack.decode(data, type=Wait)
+            doubted = msgspec.msgpack.decode(data, type=Doubted)
+            return doubted if doubted.term else msgspec.msgpack.decode(data, type=Wait)
+        if isinstance(message, Error) and message.code == OTHER_MODEL:
+            return msgspec.msgpack.decode(data, type=OtherModel)
         return message
 
 
@@ -413,13 +439,14 @@ def encode_status(status: Status) -> bytes:
 
 
 def _fields(message: Vouching | Status) -> tuple[object, ...]:
-    """With the tag, and without the last fields unless there is a doubt or a notice."""
+    """With the tag, and without the last fields while they are empty."""
     fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
     if isinstance(message, Status):
         fields = fields[:-1] if message.notice else fields[:-2]
-    elif isinstance(message, Compose) and not message.marks:
+        return fields if fields[-1] else fields[:-1]
+    while len(fields) > 1 + message.__struct_fields__.index("vouch") and not fields[-1]:
         fields = fields[:-1]
-    return fields if fields[-1] else fields[:-1]
+    return fields
 
 
 def encode_ask(ask: Ask) -> bytes:

@@ -3,10 +3,11 @@
 import unicodedata
 from collections.abc import Mapping
 from hashlib import sha256
-from pathlib import Path
 
-from draftcell.models.load import PLUGIN, STAND_IN
+from draftcell.models.load import STAND_IN
+from draftcell.models.names import shown_name
 from draftcell.protocol.phone import DENIED, File, Found
+from draftcell.protocol.wording import Wording
 from draftcell.settings import CellSettings, Fleet, ModelSettings, cell_urls
 
 MOST_BETTER = 3
@@ -23,9 +24,10 @@ class Directory:
         tokenizer: int,
         files: Mapping[str, File],
         pilot: bool = False,
+        wording: Wording | None = None,
     ) -> None:
         """`model` is the one that this server has loaded, which may be the `pilot`'s."""
-        self._pilot = pilot
+        self._pilot, self._wording = pilot, wording
         self._pilot_cells, self._pilot_servers = fleet.pilot_cells(), fleet.pilot_servers()
         self._fleet = fleet
         self._model = model
@@ -46,7 +48,8 @@ class Directory:
         cell = max(cells, key=lambda cell: sha256(f"{cell.id} {rider}".encode()).digest())
         servers, model = cell_urls(self._fleet, cell.id), self._model
         context = 0 if model.name == STAND_IN else model.context_tokens
-        found = Found(cell.station_name, cell.id, servers, _shown(model.name), self._tokenizer, context, self._files)
+        own = shown_name(model.name), self._tokenizer, context, self._files
+        found = Found(cell.station_name, cell.id, servers, *own, wording=self._wording)
         if (piloted := cell in self._pilot_cells) != self._pilot:
             names = self._pilot_servers if piloted else self._fleet.candidates(cell)
             others = (self._fleet.server(name) for name in names if (name in self._pilot_servers) == piloted)
@@ -57,10 +60,3 @@ class Directory:
 def _plain(name: str) -> str:
     """As any keyboard would type it."""
     return " ".join(unicodedata.normalize("NFKC", name).casefold().replace("\u2019", "'").split())
-
-
-def _shown(model: str) -> str:
-    """Without a server's folders, or a plug-in's argument, which may hold a key."""
-    if model.startswith(PLUGIN):
-        return PLUGIN + model.split(":")[1]
-    return Path(model).name if model.startswith(("/", ".")) else model

@@ -64,7 +64,7 @@ class Reloader:
     def open_directory(self) -> None:
         resources = self._node.resources
         own = resources.model, resources.verifier.tokenizer, self._phones.files, resources.lender.engine.pilot
-        resources.listener.directory = Directory(resources.fleet, self._me.name, *own)
+        resources.listener.directory = Directory(resources.fleet, self._me.name, *own, resources.lender.engine.wording)
 
     def _check_rotation(self, newer: Security) -> None:
         """Servers reload one by one, so those that have and those that have not must accept each other's tokens."""

@@ -47,6 +47,8 @@ export async function connect({
 class Client {
   #options;
   #station;
+  /** The station whose model the cell is thought to give. */
+  #modelAt;
   /** The station whose model gave the text. */
   #textFrom;
   #text;
@@ -63,7 +65,7 @@ class Client {
     const decode = (tokens) => this.#text.decode(tokens);
     const locate = async () => (await this.#find({ station: this.station, patienceMs: LOCATE_MS })).servers;
     this.#options = options;
-    this.#station = station;
+    this.#station = this.#modelAt = station;
     this.#use(station, text);
     this.#drafter = drafter;
     this.#phone = new Phone({ servers, cell, tokenizer, credential, drafter, decode, locate, WebSocket });
@@ -74,7 +76,7 @@ class Client {
   }
 
   get model() {
-    return (this.#fitsStation ? this.#station : this.#textFrom).model;
+    return (this.#fitsStation ? this.#modelAt : this.#textFrom).model;
   }
 
   get primary() {
@@ -100,18 +102,25 @@ class Client {
   chat(chat) {
     if (this.#lacksText)
       throw new PhoneError("unavailable", "this station's chat template has not come, so await a move");
-    const { request, ...how } = requestOf(chat, this.#text, this.#blocks);
-    return new ChatReply(this.#phone.ask(request), this.#text, how, chat.signal);
+    const first = this.#ask(chat);
+    // The app may change its own objects before the chat is written again.
+    const { signal, seed, ...rest } = chat;
+    const kept = { ...JSON.parse(JSON.stringify(rest)), seed };
+    return new ChatReply(first, signal, { learn: (other) => this.#learn(other), ask: () => this.#ask(kept) });
   }
 
   /** Goes on with a reply from its `saved`, in this page or a later one. */
   resume(saved, { signal } = {}) {
-    const { request, tokens, session, cell } = saved ?? {};
+    const { request, tokens, session, cell, wording } = saved ?? {};
     const placed = session === undefined || (areCounts(session) && session.length === SESSION_BYTES && isCount(cell));
-    demand(/^\d+$/.test(request?.seed) && areCounts(tokens) && placed, "resume takes what a reply's `saved` gave");
-    const earlier = { session: session && Uint8Array.from(session), cell, tokens };
+    const worded = wording === undefined || areCounts([wording?.template, wording?.name]);
+    demand(
+      /^\d+$/.test(request?.seed) && areCounts(tokens) && placed && worded,
+      "resume takes what a reply's `saved` gave",
+    );
+    const earlier = { session: session && Uint8Array.from(session), cell, tokens, wording };
     const reply = this.#phone.resume({ ...request, seed: BigInt(request.seed) }, earlier);
-    return new ChatReply(reply, this.#text, saved, signal);
+    return new ChatReply({ reply, text: this.#text, how: saved }, signal, { learn: (other) => this.#learn(other) });
   }
 
   /** Waits for the drafter to load, and lets it read the start of the chats to come. Says whether there is one. */
@@ -131,11 +140,11 @@ class Client {
     const move = ++this.#moves;
     const station = await this.#find({ station: name }, this.#phone.known);
     if (move < this.#lastMade) return;
-    [this.#station, this.#lastMade] = [station, move];
+    [this.#station, this.#modelAt, this.#lastMade] = [station, station, move];
     this.#phone.move(station);
     if (!this.#fitsStation) return;
     const text = this.#lacksText ? await textAt(station, this.#options.patienceMs) : this.#text;
-    if (station === this.#station) this.#use(station, text);
+    if (station === this.#modelAt) this.#use(station, text);
   }
 
   close() {
@@ -147,11 +156,27 @@ class Client {
 
   /** If not, the cell gives the phone a model that has its tokenizer, or denies it. */
   get #fitsStation() {
-    return this.#station.tokenizer === this.#textFrom.tokenizer;
+    return this.#modelAt.tokenizer === this.#textFrom.tokenizer;
   }
 
   get #lacksText() {
-    return this.#fitsStation && this.#station.hashOf(TEXT) !== this.#textFrom.hashOf(TEXT);
+    return this.#fitsStation && this.#modelAt.hashOf(TEXT) !== this.#textFrom.hashOf(TEXT);
+  }
+
+  #ask(chat) {
+    const { request, ...how } = requestOf(chat, this.#text, this.#blocks);
+    const { wording } = this.#textFrom;
+    return { reply: this.#phone.ask(request, { wording }), text: this.#text, how: { ...how, wording } };
+  }
+
+  /** Takes the text of the model that the cell has said it gives, unless the rider moves meanwhile. */
+  async #learn(other) {
+    const [{ signal }, at, last] = [this.#closing, this.#station, this.#text];
+    const lastHash = this.#textFrom.hashOf(TEXT);
+    const found = await Station.ofModel({ ...this.#options, signal }, other);
+    const text = found.hashOf(TEXT) === lastHash ? last : await textAt(found, this.#options.patienceMs);
+    signal.throwIfAborted();
+    if (at === this.#station) this.#use((this.#modelAt = found), text);
   }
 
   #find(options, known) {

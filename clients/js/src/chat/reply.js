@@ -2,6 +2,9 @@ import { PhoneError } from "../error.js";
 import { readCalls } from "./calls.js";
 import { ReplyText } from "./stops.js";
 
+// Of one chat, since the cell's model may change again meanwhile.
+const WRITINGS = 3;
+
 const notAsSaved = () => new PhoneError("contradiction", "the cell's reply is not the one that was saved");
 
 /** The assistant's next message, as it grows. It fires `change` with its text, its draft and `saved`, and when it ends. */
@@ -15,17 +18,15 @@ export class ChatReply extends EventTarget {
   #read;
   #finish = null;
   #error = null;
+  #cancelled = false;
+  /** Ends a wait for another model's text. */
+  #wake = null;
 
-  constructor(reply, text, { reading, structured, tokens = [] }, signal) {
+  /** If the cell gives another model, the `writer` can `learn` its text, and perhaps `ask` again in that. */
+  constructor(asked, signal, writer) {
     super();
-    this.#reply = reply;
-    this.#how = { reading, structured };
-    this.#text = text;
-    this.#replyText = new ReplyText(text, reply.request.stop);
-    for (const token of tokens) this.#add(token);
-    this.#reread(null);
-    reply.addEventListener("change", () => this.#changed());
-    this.#follow(signal);
+    this.#begin(asked);
+    this.#follow(signal, writer);
   }
 
   /** The final text so far, without any calls. It only ever grows. */
@@ -75,6 +76,8 @@ export class ChatReply extends EventTarget {
   }
 
   cancel() {
+    this.#cancelled = true;
+    this.#wake?.();
     this.#reply.cancel();
   }
 
@@ -101,10 +104,18 @@ export class ChatReply extends EventTarget {
     return !this.#finish && !this.#error;
   }
 
-  async #follow(signal) {
-    const cancel = () => this.cancel();
-    signal?.addEventListener("abort", cancel);
-    if (signal?.aborted) cancel();
+  #begin({ reply, text, how: { reading, structured, wording, tokens = [] } }) {
+    this.#reply = reply;
+    this.#how = { reading, structured, ...(wording && { wording }) };
+    this.#text = text;
+    this.#replyText = new ReplyText(text, reply.request.stop);
+    for (const token of tokens) this.#add(token);
+    this.#reread(null);
+    reply.addEventListener("change", () => this.#changed());
+  }
+
+  /** Gives the phone's reason for the end. */
+  async #take({ learn, ask }, writings = 1) {
     try {
       let position = 0;
       for await (const token of this.#reply) {
@@ -114,8 +125,26 @@ export class ChatReply extends EventTarget {
         if (this.#read.stopped) break;
         this.#changed();
       }
-      if (this.#reply.finish === "cancelled") signal?.throwIfAborted();
-      this.#finish = this.#read.stopped ? "stop" : this.#end(this.#reply.finish);
+      return this.#reply.finish;
+    } catch (error) {
+      if (error.code !== "other_model" || !error.cause) throw error;
+      if (!this.#cancelled) await Promise.race([learn(error.cause), new Promise((wake) => (this.#wake = wake))]);
+      if (this.#cancelled) return "cancelled";
+      if (!ask || writings === WRITINGS) throw error;
+      this.#begin(ask());
+      this.#changed();
+      return this.#take({ learn, ask }, writings + 1);
+    }
+  }
+
+  async #follow(signal, writer) {
+    const cancel = () => this.cancel();
+    signal?.addEventListener("abort", cancel);
+    if (signal?.aborted) cancel();
+    try {
+      const finish = await this.#take(writer);
+      if (finish === "cancelled") signal?.throwIfAborted();
+      this.#finish = this.#read.stopped ? "stop" : this.#end(finish);
     } catch (error) {
       this.#error = error;
     }

@@ -6,6 +6,7 @@ import { decode, encode } from "../wire.js";
 
 const FIRST_TRY_MS = 3000;
 const RETRY_MS = 500;
+const ASK_MODEL_MS = 12_000;
 // Handshakes share a thin uplink.
 const TRIES_AT_ONCE = 3;
 
@@ -95,11 +96,23 @@ export class Station {
     }
   }
 
+  /** The station of a server that runs that model, for its files. A server publishes only its own model's. */
+  static async ofModel(options, { wording, servers }) {
+    const given = `${options.url}`.replace(/^http/, "ws");
+    for (const url of noWeaker(servers, [given])) {
+      const answer = await ask(url, { ...options, station: "" }, ASK_MODEL_MS, options.signal);
+      options.signal.throwIfAborted();
+      const found = answer.data && new Station(given, answer, options.patienceMs);
+      if (found?.wording?.template === wording.template && found.wording.name === wording.name) return found;
+    }
+    throw new PhoneError("unavailable", "the cell now gives another model, and none of its servers has answered");
+  }
+
   constructor(given, { url, data }, patienceMs) {
     this.#patienceMs = patienceMs;
     try {
-      const { station, cell, servers, model, tokenizer, files, better = [] } = decode(data);
-      Object.assign(this, { name: station, cell, servers: noWeaker(servers, [given]), model, tokenizer });
+      const { station, cell, servers, model, tokenizer, files, better = [], wording } = decode(data);
+      Object.assign(this, { name: station, cell, servers: noWeaker(servers, [given]), model, tokenizer, wording });
       this.#files = files;
       this.#better = noWeaker(better, [given]);
     } catch (cause) {

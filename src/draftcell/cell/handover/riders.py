@@ -27,6 +27,7 @@ def resumes(scheduler: CellScheduler, now: float) -> dict[str, Resume]:
             waited_ms = int(1000 * min(now - since, PROMISED_RESUME_S))
             ticket = handed_ticket(seat.ticket, session.id)
             owed[phone] = Resume(ticket, session.id, position, waited_ms, None, hash_at(session.tokens, position))
+            owed[phone].wording = seat.wording
     return owed
 
 

@@ -13,6 +13,7 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import Job
 from draftcell.protocol.phone import Ask, Resume, handed_ticket
+from draftcell.protocol.wording import Wording
 from draftcell.sessions.session import Session
 
 STAFF_AHEAD_S = 600.0  # their new sessions stand in line as if they had come so much earlier
@@ -59,6 +60,7 @@ class Seat:
     staff: bool = False
     cached: int = 0  # tokens of its prompt that were not prefilled for it
     ticket: int = 0
+    wording: Wording | None = None
     sent: int = 0  # the position up to which acks have been written for this ticket
     gather_until: float = 0.0  # before this, an ack with no order waits for more tokens
 
@@ -88,7 +90,7 @@ class Seat:
 
     def follow(self, connection: PhoneConnection, resume: Resume, until: float) -> None:
         """Its acks now answer that request."""
-        self.connection = connection
+        self.connection, self.wording = connection, resume.wording
         self.ticket, self.sent, self.until = resume.ticket, resume.position, until
         if isinstance(resume, Handed):
             self.sent = 0
