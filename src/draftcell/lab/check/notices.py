@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from draftcell.lab.check.events import Ask, Notice, Posting
 from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.scenario.notices import SEEN_EARLY_S
 from draftcell.lab.scenario.spec import Scenario
 
 REPLACED_S = 5.0  # for which a request may still name the one before
@@ -12,7 +13,7 @@ SLOWEST_CALL_S = 3.5  # with no fault: a call waits up to 3 s for its prefill, a
 
 class Notices:
     def __init__(self, verdicts: Verdicts, scenario: Scenario, from_s: float) -> None:
-        """A stale notice is held against the run only after `from_s`."""
+        """A stale notice or a slow call is held against the run only after `from_s`."""
         self._verdicts = verdicts
         self._scenario = scenario
         self._from_s = from_s
@@ -20,6 +21,7 @@ class Notices:
         self._latest: dict[int, Posting] = {}
         self._texts: set[str] = set()
         self._slow_calls: Counter[int] = Counter()
+        self._stormbound_s: defaultdict[int, float] = defaultdict(float)  # what calls took beyond that, before `from_s`
 
     def posted(self, notice: Posting) -> None:
         if not isinstance(notice, Notice):
@@ -29,7 +31,9 @@ class Notices:
             self._verdicts.broken("bench", notice.t, f"the notice {notice.name} is not new text of the right length")
         self._texts.add(notice.text)
         self._posted[notice.cell].append(notice)
-        self._slow_calls[notice.cell] += notice.t > self._latest.get(notice.cell, notice).t
+        began = self._latest.get(notice.cell, notice).t
+        self._slow_calls[notice.cell] += notice.t > began
+        self._stormbound_s[notice.cell] += max(min(notice.t + SEEN_EARLY_S, self._from_s) - began - SLOWEST_CALL_S, 0)
 
     def all(self) -> list[Posting]:
         return [*self._latest.values(), *(notice for notices in self._posted.values() for notice in notices)]
@@ -50,7 +54,7 @@ class Notices:
         scenario = self._scenario
         every_s = scenario.notice_every_s or scenario.duration_s
         for cell in scenario.cells if scenario.notice_bytes else ():
-            held_s = self._slow_calls[cell] * max(SLOWEST_CALL_S - every_s, 0)
+            held_s = self._slow_calls[cell] * max(SLOWEST_CALL_S - every_s, 0) + self._stormbound_s[cell]
             due = max((scenario.duration_s - held_s) // every_s, 1)
             if (count := len(self._posted[cell])) < due:
                 self._verdicts.broken("bench", scenario.duration_s, f"cell {cell} had {count} of its {due:.0f} notices")
