@@ -172,3 +172,14 @@ def test_no_old_server_starts_on_a_converted_folder_though_the_store_is_restored
     for name in "abc":
         fleet.start(name)
     assert goes_on(fleet)
+
+
+@pytest.mark.parametrize("old_python", ["8abbf692"], indirect=True)
+def test_this_releases_apply_leaves_the_settings_of_an_old_fleet_readable_whether_that_runs_or_not(fleet):
+    fleet.write(replace(fleet.settings, revoked=("thief",)))
+    refused = [fleet.run("apply")]
+    assert fleet.run_old("apply").returncode == 0
+    fleet.stop("abc")
+    refused.append(fleet.run("apply"))
+    assert all(each.returncode == 2 and "finish the upgrade" in each.stderr for each in refused)
+    assert "thief" in fleet.run_old("settings").stdout

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from draftcell import __version__
 from draftcell.admin.causes import some
 from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, answering
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
@@ -19,7 +20,7 @@ from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.peer import Record
 from draftcell.records.client import opened_for_command
-from draftcell.records.lineage import decoded
+from draftcell.records.lineage import Lineage, decoded
 from draftcell.records.store import LINEAGE, Store, StoreError
 from draftcell.settings import Fleet, ServerSettings, check_addresses
 
@@ -70,7 +71,9 @@ async def apply_file(
         except StoreError as error:
             found, down = Shelved(None, Sealed(), None), error
         servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
-        answers, known = await _survey(admin, file, servers, found)
+        answers: Answers = await admin.statuses(servers.values())
+        _check_release(answers, None if down else decoded(await store.read(LINEAGE), Lineage))
+        answers, known = await _survey(admin, file, servers, found, answers)
         only_names = bool(known) and all(each.settings | NO_NAMES == file.shared | NO_NAMES for each in known)
         if down and not only_names:
             raise StoreError(f"{down}. Without it, only `revoked` can be changed, on servers that answer")
@@ -113,11 +116,18 @@ def _servers(*fleets: Fleet) -> dict[str, ServerSettings]:
     return {server.name: server for fleet in fleets for server in fleet.servers}
 
 
+def _check_release(answers: Answers, lineage: Lineage | None) -> None:
+    """Another release may be unable to read what this one stores. The servers know better than a restored store."""
+    releases = {status.release for status in answering(answers).values()} or ({lineage.release} if lineage else set())
+    if releases and __version__ not in releases:
+        advice = "Use the `draftcell` of its own release, or finish the upgrade first"
+        raise UserError(f"nothing was applied, as the fleet does not run {__version__}. {advice}")
+
+
 async def _survey(
-    admin: AdminClient, file: FleetFile, servers: dict[str, ServerSettings], found: Shelved
+    admin: AdminClient, file: FleetFile, servers: dict[str, ServerSettings], found: Shelved, answers: Answers
 ) -> tuple[Answers, list[Edition]]:
     """The servers know of editions that a restored store does not, and those may add to `servers`."""
-    answers = await admin.statuses(servers.values())
     known = {found.sealed.id: found.edition or Edition({}, found.sealed.id)} if found.sealed.id else {}
     unapplied = []  # any two of which may differ
     for name, status in answering(answers).items():
@@ -130,7 +140,7 @@ async def _survey(
     theirs = _servers(*(file.fleet(each) for each in last if each.settings))
     more = [server for name, server in theirs.items() if servers.get(name) != server and name not in answering(answers)]
     servers.update({server.name: server for server in more})
-    return answers | await admin.statuses(more), last
+    return {**answers, **await admin.statuses(more)}, last
 
 
 def _edit(
