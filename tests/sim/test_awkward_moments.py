@@ -103,7 +103,6 @@ def test_replies_resume_when_a_primary_and_most_of_a_small_pool_are_lost():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="late-waits-in-a-change-of-model.md")
 def test_a_change_of_model_that_refuses_newcomers_keeps_every_promise_to_the_rest():
     groups = [{"cell": cell, "count": 12, "reply_tokens": [10, 60]} for cell in range(4)]
     sim = started({"max_batch": 2, "fixed_ms": 100}, groups, servers=4)

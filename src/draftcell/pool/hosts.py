@@ -65,6 +65,7 @@ def rehost(pool: Snapshot) -> list[Move]:
     loose = (host == NOWHERE) | pool.barred[at] | (shed := _shed(pool))
     loose |= waiting & (unordered | (cached[pool.staying].any(axis=0) & pool.admitted))
     drawn = pool.leaving[host] & ~loose & (nearest <= home.batch_s * home.tokens_s) & (nearest < pool.whole)
+    drawn &= ~_outnumbered(pool)
     if not (loose | drawn | waiting).any():
         return []
     # Sessions that are due within the usual wait go ahead of another cell's resumes. Newcomers hold up nobody.
@@ -104,6 +105,15 @@ def rehost(pool: Snapshot) -> list[Move]:
         room[row] -= whole
         running[row] += 1
     return moves
+
+
+def _outnumbered(pool: Snapshot) -> Flags:
+    """Admission counted on every verifier, but in a change of model few may have a session's engine. Until those that
+    stay have the turns for all of its sessions, none leaves the others: each cell would fill the same free turns."""
+    able = ~pool.barred
+    lacking = pool.running @ able > (ROUND_S * pool.turns_s * pool.staying) @ able
+    outnumbered: Flags = lacking & pool.barred[pool.staying].any(axis=0)
+    return outnumbered
 
 
 def _shed(pool: Snapshot) -> Flags:
