@@ -12,6 +12,7 @@ from draftcell.protocol.peer import Member, Record
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim
 from draftcell.server.candidates_file import FILE_NAME, former_candidates
+from draftcell.sessions.lines import stamp_of
 
 
 def at_home(fleet, name):
@@ -178,6 +179,18 @@ def test_a_server_that_restarts_on_an_edited_file_remembers_the_last_one(tmp_pat
     assert [start("s0"), start("s1"), start("s2")] == [(), ("s0",), ("s1",)]
     (tmp_path / FILE_NAME).write_bytes(b"\xff{")
     assert start("s2") == ()
+
+
+def test_a_list_of_the_last_release_opens_and_is_kept_across_restarts_until_the_text_expires(tmp_path):
+    fleet = at_home(running(servers=9, for_s=0).fleet, "s1")
+    (tmp_path / FILE_NAME).write_bytes(b'{"0":["s1","s2","s3","s4","s5","s6","s7","s8","s0"]}')
+
+    def start(line, second):
+        (former := former_candidates(tmp_path)).reload(fleet)
+        former.served(0, stamp_of(line, second), {line: (second, max(second - 15, 0))})
+        return former.of(0)
+
+    assert [start(1, 5), start(2, 100), start(2, 115), start(2, 116)] == [("s0",)] * 3 + [()]
 
 
 def test_a_server_that_has_left_the_fleet_file_is_not_awaited():

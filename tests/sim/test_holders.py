@@ -121,10 +121,7 @@ def test_until_then_the_cell_is_in_doubt_of_it():
     assert sim.record(0).unmerged == ("s0",)
 
 
-RETURNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="restarts-keep-a-former-candidate.md")
-
-
-@pytest.mark.parametrize("lists_survive", [False, pytest.param(True, marks=RETURNS)])
+@pytest.mark.parametrize("lists_survive", [False, True])
 def test_a_former_candidate_leaves_the_record_with_its_text_however_often_the_servers_restart(lists_survive):
     sim = running(1, servers=9, retention_s=15)
     move_home(sim, "s0", "s1")

@@ -336,8 +336,8 @@ class Node:
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():
             cell.tick(now, elapsed_s)
-            if cell.context.former() and not cell.replica.spare:
-                self._former.served(cell.settings.id, cell.context.copy.table.clock, self.resources.fleet.retention_s)
+            if cell.context.former() and cell.replica.current(now):
+                self._former.served(cell.settings.id, (table := cell.context.copy.table).clock, table.lines)
         for cell in self.cells.values() if self.records.read_at >= now else ():
             cell.replica.read_along(now)
         self.resources.verifier.read_ahead(self._running_elsewhere())
@@ -437,8 +437,8 @@ class Node:
                 resources.loop.catch_up()
             elif isinstance(message, peer.Write):
                 resources.cost.cpu.chores += COPIED * len(message.pieces)
-            elif isinstance(message, peer.Witness) and not message.poll and cell.replica.spare:
-                self._former.served(message.cell, message.clock, resources.fleet.retention_s)
+            elif isinstance(message, peer.Witness) and not (message.poll or message.lost) and cell.replica.spare:
+                self._former.served(message.cell, message.clock, message.lines)
             elif isinstance(message, peer.PreVote) and message.offers:
                 self._former.offered(message.cell, sender.name)
             cell.receive(sender, message)

@@ -65,6 +65,11 @@ class Replica:
             return self.role.census.awaited or list(self.role.doubt.missing)
         return self.election.awaited if self.election else []
 
+    def current(self, now: float) -> bool:
+        """Its copy's clock is the cell's."""
+        role = self.role
+        return role.serving(now) if isinstance(role, Primary) else role.in_step and not role.lost
+
     def recover(self, without: frozenset[str], records_failure: str) -> None:
         """An operator's word that these servers are gone for good, and that a missing record may be rebuilt."""
         role, now = self.role, self.context.clock.time()
