@@ -379,8 +379,22 @@ class Fleet:
         if savers := self.write(term, reach):
             if self.retention(term.folder) == R:
                 self.judge.waited(term.cell, key, ask.text, savers)
+            if (row or ask.text) and not (self.broken("wait-untold") or self.broken("wait-before-fetch")):
+                for other in filter(self.commits, self.leaders(1 - term.cell)):
+                    self.sought(other, key, ask)
             return WAIT
         return None
+
+    def sought(self, term, key, ask):
+        """The record store tells a cell of a request that waits in the other."""
+        if row := (folder := term.folder).rows.get(key):
+            self.judge.asked[key, term.cell] = self.judge.served[term.cell]
+            if self.clear(term, key, ask._replace(vouch=None, origin=None), row):
+                put(folder, key, row._replace(stamp=self.now(term))), term.active.add(key)
+            else:
+                self.wait_from(folder, key, folder.marks)
+                folder.waits = folder.waits | {(key, ask.text): self.now(term)}
+            self.write(term)
 
     def take(self, term, key, ask, row, replaced):
         """An epoch is forgotten if the store and all who answered had lost it. Only a phone that recalls it is safe."""
