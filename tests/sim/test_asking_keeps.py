@@ -1,7 +1,7 @@
 """A reply does not expire while its phone goes on asking for it, at any position and through any cell."""
 
 import pytest
-from sim.test_moves_between_cells import begin, fleet, leave, part, resume
+from sim.test_moves_between_cells import SESSION, WEST, begin, fleet, leave, part, resume
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
 from simulated import Probe
@@ -44,7 +44,6 @@ def test_a_reply_is_kept_while_it_waits_for_room(cell, monkeypatch):
     assert resume(waiting, shown, from_cell=0).wait_for(wire.Ack).position == len(shown)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired-while-asking.md")
 def test_a_reply_is_kept_while_its_rider_waits_in_a_cell_that_is_cut_off():
     sim = fleet(retention_s=RETENTION_S)
     shown, heal, waiting = leave(sim, begin(sim)), part(sim), Probe(sim, cell=4)
@@ -53,3 +52,38 @@ def test_a_reply_is_kept_while_its_rider_waits_in_a_cell_that_is_cut_off():
         sim.run_for(2)
     heal()
     assert isinstance(resume(waiting, shown, from_cell=0).wait_for(wire.Admit | wire.Error, 10), wire.Admit)
+
+
+@pytest.mark.parametrize(("name", "kept"), [("probe", True), ("stranger", False)])
+def test_only_its_own_phone_keeps_a_reply_from_afar_and_only_while_it_asks(name, kept):
+    sim = fleet(retention_s=RETENTION_S)
+    shown, _, waiting = leave(sim, begin(sim)), part(sim), Probe(sim, cell=4, name=name)
+    table = sim.primary(0).node.copies[0].table
+    for _ in range(RETENTION_S):
+        resume(waiting, shown, from_cell=0)
+        sim.run_for(2)
+    leave(sim, waiting)
+    sim.run_for(RETENTION_S - 3)
+    assert (table.get(SESSION) is not None) == kept
+    sim.run_for(9)
+    assert table.get(SESSION) is None
+
+
+def test_a_reply_is_kept_while_its_rider_waits_in_a_cell_that_has_forgotten_where_it_went():
+    sim = fleet(retention_s=RETENTION_S)
+    shown, unheard = leave(sim, begin(sim)), Probe(sim, cell=4)
+    resume(unheard, shown, from_cell=0).wait_for(wire.Admit)
+    leave(sim, unheard)
+    start = sim.faults.kill(away := sim.primary(0))
+    for start_empty in [sim.faults.wipe(sim.machines[name]) for name in WEST if name != away.name]:
+        start_empty()
+    sim.run_for(5)
+    waiting = Probe(sim)
+    for _ in range(RETENTION_S):
+        resume(waiting, shown)
+        sim.run_for(2)
+    assert waiting.all(wire.Wait) and not waiting.all(wire.Admit | wire.Error)
+    leave(sim, waiting)
+    start()
+    sim.run_for(6)
+    assert isinstance(resume(Probe(sim), shown).wait_for(wire.Admit | wire.Error), wire.Admit)

@@ -452,7 +452,7 @@ MUTANTS = {
     ),
     "wait-unsaved": (
         a_phone_that_cannot_vouch_is_served_after_the_retention,
-        (Doubt.hold, "table.meet_waits(", "("),
+        (Doubt.save, "table.meet_waits(", "("),
     ),
     "clear-short": (a_rider_waits_for_longer_than_the_retention, (Doubt.sure, "in named)", "in ())")),
     "wait-restamps": (
@@ -470,7 +470,11 @@ MUTANTS = {
     "quoted": (a_session_in_doubt_is_not_quoted, (Composer._own, " or not self._whole(session)", "")),
     "handed-on": (a_move_out_of_doubt, (Departures._decide, "sure = ", "sure = True or ")),
     "move-unvouched": (a_move_into_doubt, (SessionManager._take, "if not self._doubt", "if False and self._doubt")),
-    "wait-before-fetch": (a_move_into_doubt, (Departures._decide, "service.scheduler.touch(session)", "pass")),
+    "wait-before-fetch": (
+        a_move_into_doubt,
+        (Departures._decide, "service.scheduler.touch(session)", "pass"),
+        (Doubt.hold, "context.sought[sought] = now", "pass"),
+    ),
     "left-out-leads": (
         a_primary_that_was_left_out_returns_with_the_higher_epoch,
         (peer.Record.went_on_without, "return ", "return False and "),

@@ -20,6 +20,7 @@ from draftcell.cell.peers import Inbound, Peers, server_of
 from draftcell.cell.reminders import Reminders
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
+from draftcell.cell.sought import SoughtReplies
 from draftcell.cell.standing import Standing
 from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
 from draftcell.control.estimates.cpu import COPIED
@@ -114,6 +115,7 @@ class Node:
         self._piloted = False  # its model has been a pilot's
         self.resources.disk_only = name not in fleet.ring
         self._reminders = Reminders(self.resources, self._send)
+        self._sought = SoughtReplies(self.me, records, clock, self.cells)
         self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.round_trips_s = self._peers.steady_trips_s
@@ -332,6 +334,7 @@ class Node:
         self._peers.tick(now, elapsed_s)
         self._erasure_links.tick(now)
         self.records.tick(now)
+        self._sought.tick(now, self.resources.fleet.retention_s)
         self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.cells, self.resources.fleet)
         for cell in self.cells.values():

@@ -31,13 +31,14 @@ from draftcell.records.store import (
     StoreError,
 )
 from draftcell.sessions.erasures import unpack
+from draftcell.sessions.waits import SOUGHT
 from draftcell.settings import RecordSettings, TlsSettings
 from draftcell.textfile import read_text
 
 ASK_ANOTHER_AFTER_S, ASK_ANOTHER_WITHIN_S = 0.15, 0.8
 CELLS_A_CALL = 100  # etcd takes 128 steps in a transaction
 NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
-NAMES |= {EDITION: "settings", RESTART: "restart"}
+NAMES |= {EDITION: "settings", RESTART: "restart", SOUGHT: "sought"}
 # etcd keeps every old value until it is told not to, and takes no writes past 2 GiB. An erasure leaves about 4 kB.
 REVISIONS_KEPT, COMPACT_EVERY = 50_000, 500
 AGE_COUNTED_S = 30 * 86_400

@@ -11,6 +11,7 @@ from draftcell.replication.session_log import SessionLog
 from draftcell.replication.silence import Silence
 from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import ABSENT_S, AUDIT_S
+from draftcell.sessions.waits import Sought
 
 logger = logging.getLogger("draftcell")
 
@@ -39,6 +40,7 @@ class Context:
     barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
     unanswered: dict[int, int] = field(default_factory=dict)  # fetches that it gave up, with their stamps
     taken: dict[int, int] = field(default_factory=dict)  # and those whose replies it took
+    sought: dict[Sought, float] = field(default_factory=dict)  # for the record store, with when each last came
     silence: Silence = field(default_factory=Silence)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
     rival: Record | None = None  # the last that deposed this process. Only one server may know it.

@@ -27,6 +27,7 @@ from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions import lines, waits
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
+from draftcell.sessions.waits import Sought
 
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
@@ -148,20 +149,30 @@ class Doubt:
     def hold(self, phone: str, request: Resume, now: float) -> None:
         """The request must wait. The next write saves it, and it must not be told so before.
 
-        Any newcomer waits at position 0, so those have room of their own, and less of it if the cell has no copy.
+        If another cell may have the reply, the fleet is told too.
         """
-        table = self._table
+        context, copy = self._context, self._table.owned(phone, request.session)
         if self.missing:
             self._waiting[request.session] = now
-        wait = Wait(request.session, owner(phone), request.position, request.text_hash, table.line)
+        source = copy.left.cell if copy and copy.left else request.from_cell
+        sought = Sought(request.session, owner(phone), request.position, request.text_hash, context.cell, source)
+        elsewhere = source not in (None, context.cell) or (self.missing and (copy or request.position))
+        if self.save(sought, has_copy=copy is not None) and elsewhere:
+            context.sought[sought] = now
+
+    def save(self, request: Sought, has_copy: bool) -> bool:
+        """False if it has no room. Any newcomer waits at position 0, so those have their own, and less with no copy."""
+        table = self._table
+        wait = Wait(request.session, request.owner, request.position, request.text_hash, table.line)
         wait, marks = waits.begun(table.waits, wait, lines.marks_of(table.lines))
         if wait not in table.waits:
             alike = [each for each in table.waits if bool(each.position) == bool(wait.position)]
             own = sum(each.owner == wait.owner and each.line == wait.line for each in alike)
-            part = 1 if wait.position or table.owned(phone, wait.session) else NEWCOMERS_PART
+            part = 1 if wait.position or has_copy else NEWCOMERS_PART
             if len(alike) >= part * MOST_WAITS or own >= part * WAITS_A_PHONE:
-                return
+                return False
         table.meet_waits(dict.fromkeys((marks, wait), lines.second_of(table.clock)))
+        return True
 
     def _matched(self, named: Resume | Wait) -> bool:
         copy = self._table.get(named.session)

@@ -7,12 +7,31 @@ What had expired as a phone began to wait stays so. A cell keeps the mark of eve
 began at the same marks share one entry for them, which lives as long as any of those waits.
 """
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Wait, Waits
+from draftcell.protocol.phone import Count
+from draftcell.protocol.ranges import Hash
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.lines import Marks, draw
 
 LATEST_NOTICE = b"notice"  # in the place of a session's id: whichever is that in each copy
+SOUGHT = -20  # in the place of a cell's id: the record store's list of waiting requests (`cell.sought`)
+
+
+class Sought(Struct, array_like=True, frozen=True, gc=False):
+    """A waiting request, in terms that hold in any cell."""
+
+    session: bytes
+    owner: bytes
+    position: Count
+    text_hash: Hash | None
+    at_cell: Count
+    from_cell: Count | None  # that is thought to have the reply
+
+    def by(self, phone: str) -> bool:
+        return owner(phone) == self.owner
 
 
 def begun(waits: Waits, wait: Wait, marks: Marks) -> tuple[Wait, Wait]:

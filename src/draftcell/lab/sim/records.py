@@ -73,9 +73,10 @@ class RecordStore:
             return False
         self.values[cell] = new
         self.puts[cell] += 1
-        self.versions[cell].append(new)
-        self.snapshots.append(dict(self.values))
-        self.on_change(cell, new)
+        if cell >= 0:
+            self.versions[cell].append(new)
+            self.snapshots.append(dict(self.values))
+            self.on_change(cell, new)
         return True
 
     def restore(self, values: dict[int, bytes]) -> None:
