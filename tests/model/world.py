@@ -51,11 +51,13 @@ class World(Fleet):
         phone = self.phones[key := self.keys[rider]]
         if not (term := self.term(phone.cell, which)):
             return None
-        above = all(each is term or each.cell != term.cell or each.epoch < term.epoch for each in phone.sent)
+        there = self.term(phone.home, which) if phone.home not in (None, phone.cell) else None
+        to = there if there and there.lead.doubt and not term.lead.doubt else term  # a vouch may be passed on
+        above = all(each is to or each.cell != to.cell or each.epoch < to.epoch for each in phone.sent)
         vouch = phone.vouches and (phone.knows or self.broken("any-process")) and (above or self.broken("any-epoch"))
         phone.ticket += vouch and not self.broken("old-ticket")
-        phone.sent.append(term)
-        ask = Ask(phone.text, term if vouch else None, phone.ticket, None if phone.home == phone.cell else phone.home)
+        phone.sent += [term] if to is term else [term, to]
+        ask = Ask(phone.text, to if vouch else None, phone.ticket, None if phone.home == phone.cell else phone.home)
         self.flying.append(Thing(key=key, row=None, ask=ask, term=term, at=self.real_s))
         reply = self.answer(term, key, ask, first, second)
         if reply not in (None, WAIT):
