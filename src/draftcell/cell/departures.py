@@ -57,13 +57,13 @@ class Departures:
     def _decide(self, service: Service, fetch: Fetch, now: float) -> Fetched:
         """The rider is asking for the session, so its copy here is kept, whatever the answer."""
         primary, session = service.primary, service.primary.table.owned(fetch.phone, fetch.session)
-        request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash)
+        request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash, vouch=fetch.vouch)
         answer = Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
         found = fate(primary, fetch.phone, request, fetch.after) if fetch.after else Fate.TAKEN
         notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's
-        sure = notice or primary.doubt.sure(fetch.phone, fetch.session, session)
+        sure = notice or primary.doubt.allows(fetch.phone, request, session)
         if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
-            answer.doubted = True
+            answer.doubted = self._context.cell, primary.epoch, primary.doubt.name
             primary.doubt.hold(fetch.phone, request, now)
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
@@ -83,6 +83,8 @@ class Departures:
                     rank = session.rank = primary.next_rank(session.rank)
                     copy = session.moves, len(session.tokens), rank
                     session.left = Departure(fetch.for_cell, fetch.clock, *copy, fetch.migration, fetch.had)
+            if not notice:
+                primary.doubt.clear(session)
             service.scheduler.touch(session)
         return answer
 

@@ -431,6 +431,7 @@ class Fetch(Message):
     after: Departure | None = None  # from another cell to this one, which the asker is following
     untaken: Departure | None = None  # from this cell to one that never took the reply
     had: Count = 0  # the moves of any copy that the asker has, which may have begun apart from this one
+    vouch: Count = 0  # the rider's, for this cell
 
 
 class Fetched(Message):
@@ -442,7 +443,7 @@ class Fetched(Message):
     migration: int = 0
     host: str = ""  # the server that has the text cached, if it may go on checking it
     onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
-    doubted: bool = False  # it cannot tell what the rider was shown, so the rider must wait
+    doubted: tuple[Count, int, Count] | None = None  # its term, if it cannot tell what the rider was shown
     verifiers: list[str] = []  # a few servers that have the session's engine
     left: Departure | None = None  # the reply has been handed on, so the asker must follow it
     untaken: bool = False  # this cell never took it `after` that departure, and now never will

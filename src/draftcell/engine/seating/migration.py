@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Piece, Taken
-from draftcell.protocol.phone import Ask, Resume
+from draftcell.protocol.phone import LONG_SILENT, Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
@@ -114,6 +114,7 @@ class Migrations:
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
         migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
         fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
+        fetch.vouch = resume.vouch_there
         for name in holders:
             context.send(name, replace(fetch, detour=connection.move_overdue, after=after, untaken=untaken))
         return True
@@ -185,6 +186,11 @@ class Migrations:
         if session.engine == piece.engine:
             self._context.differed(f"cell {resume.from_cell}", session.id, kept)
         return replace(piece, moves=moves) if theirs else None
+
+    def silence(self, migration: Migration) -> str:
+        """What its phone is told. Had that cell been serving all this time, a reply so old would have expired."""
+        old = migration.resume.waited_ms > 1000 * self._context.copy.retention_s
+        return LONG_SILENT if old else f"cell {migration.cell} has not answered yet"
 
     def overdue(self, now: float) -> list[Migration]:
         late = [migration for migration in self._migrations.values() if now > migration.until]
