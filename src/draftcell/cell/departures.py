@@ -62,14 +62,15 @@ class Departures:
         found = fate(primary, fetch.phone, request, fetch.after) if fetch.after else Fate.TAKEN
         notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's
         sure = notice or primary.doubt.allows(fetch.phone, request, session)
+        term = self._context.cell, primary.epoch, primary.doubt.name
         if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
-            answer.doubted = self._context.cell, primary.epoch, primary.doubt.name
+            answer.doubted = term
             primary.doubt.hold(fetch.phone, request, now)
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
         elif session is None:
-            answer.doubted = notice and service.session_manager.board.unsure
+            answer.doubted = term if notice and service.session_manager.board.unsure else None
         else:
             left = session.left
             again = left and left.question == (fetch.for_cell, fetch.clock, fetch.migration)

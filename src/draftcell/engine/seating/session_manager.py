@@ -29,6 +29,7 @@ from draftcell.protocol.peer import Departure, Fetched, Head, Piece
 from draftcell.protocol.phone import (
     Alive,
     Ask,
+    Doubted,
     Draft,
     Error,
     FromPhone,
@@ -188,7 +189,7 @@ class SessionManager:
                 self._ask(connection, migration.ask, now, fetched=migration.fetched)
             else:
                 self._doubt.hold(connection.phone, resume, now)
-                self._refuse(connection, resume.ticket, (0, f"cell {migration.cell} has not answered yet"), now)
+                self._refuse(connection, resume.ticket, (0, self.migrations.silence(migration)), now)
         if now >= self._review_at:
             self._review_at = now + HEARTBEAT_S
             self._admission.review(now)
@@ -301,7 +302,7 @@ class SessionManager:
             self._unread[connection] = partial(self._ask, connection, migration.ask, fetched=migration.fetched)
             return
         if answer.doubted:
-            self._hold(connection, resume, now)
+            self._hold(connection, resume, now, answer.doubted)
         elif not self.ready:
             self._refuse(connection, resume.ticket, (0, EXPIRING), now)
         elif answer.left:
@@ -484,7 +485,7 @@ class SessionManager:
             self._deferred[connection] = ask
             return
         name = self._composer.session_id(connection.phone, request)
-        resume = Resume(ask.ticket, name, 0, vouch=ask.vouch)
+        resume = Resume(ask.ticket, name, 0, vouch=ask.vouch, wording=ask.wording)
         if (session := self._table.get(name)) is not None and not (ended and session.left == ended):
             anew = partial(self._open, connection, ask, request, objection, ended=session.left)
             self._resume(connection, resume, now, anew)
@@ -502,6 +503,9 @@ class SessionManager:
                 connection.deny(OTHER_TOKENIZER)
             else:
                 self._refuse(connection, ask.ticket, (RETRY_S, NO_VERIFIER), now)
+            return
+        if not engine.wording.fits(ask.wording):
+            self._send(connection, self._engines.describe(engine, ask.ticket))
             return
         if reason := objection or self._unfit(engine, request) or self._prefill.too_long(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
@@ -583,6 +587,11 @@ class SessionManager:
         seat = self._seats.by_phone.get(connection.phone)
         begun = session.tokens or (seat is not None and seat.job is not None and seat.session is session)
         engine = None if begun else self._engines.choose(connection.tokenizer)
+        if engine and not engine.wording.fits(resume.wording):
+            if new or self._engines.lost(session.engine, now):
+                self._send(connection, self._engines.describe(engine, ticket))
+                return False
+            engine = None
         engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
         if not readable(engine_id, connection.tokenizer):
             self._scheduler.outbox.post(connection, Error(ticket, "bad_request", OTHER_MODEL))
@@ -619,14 +628,20 @@ class SessionManager:
             self._scheduler.touch(session)
             self._scheduler.outbox.flush_soon(now)
 
-    def _hold(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
-        """The phone is told of a doubt only once its request is saved."""
+    def _hold(
+        self, connection: PhoneConnection, resume: Resume, now: float, there: tuple[int, int, int] | None = None
+    ) -> None:
+        """The phone is told of a doubt only once its request is saved. It may be `there`, in another cell's term."""
         self._doubt.hold(connection.phone, resume, now)
         self._keep_room(connection.phone, resume.session, now)
         retry_s, reason = doubted(connection.phone, now)
-        connection.account.refused(retry_s, now)
+        may_vouch = there is not None and resume.vouch_there != there[-1]
+        connection.account.refused(HEARTBEAT_S if may_vouch else retry_s, now)
         self._scheduler.meter.asks.queued(connection.phone, now + retry_s)
-        self._scheduler.outbox.post(connection, self._put_off(connection, resume.ticket, (retry_s, reason), now))
+        answer = self._put_off(connection, resume.ticket, (retry_s, reason), now)
+        if may_vouch and isinstance(answer, Wait):
+            answer = Doubted(resume.ticket, reason=reason, term=there)
+        self._scheduler.outbox.post(connection, answer)
 
     def _keep_room(self, phone: str, name: bytes, now: float) -> None:
         """A reply that waits in doubt keeps its seat and cache while its phone asks, or newcomers would take them."""

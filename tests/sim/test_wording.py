@@ -1,0 +1,61 @@
+"""No model begins a reply to a prompt that was written for another."""
+
+import pytest
+from sim.test_engines import NEW, OLD, REQUEST, pilot_at, started
+from simulated import Probe
+
+from draftcell.lab.check.target import target_reply
+from draftcell.lab.sim.verifier import Accelerator
+from draftcell.protocol import phone as wire
+from draftcell.protocol.wording import Wording
+
+SHORT = wire.Request(REQUEST.prompt, REQUEST.seed, 5)
+
+
+@pytest.fixture
+def sim(monkeypatch):
+    """Cell 0 has a pilot. A model's template has its seed as a checksum."""
+
+    def with_template(self, *arguments, make=Accelerator.__init__):
+        make(self, *arguments)
+        self.text.template_sum = self.seed
+
+    monkeypatch.setattr(Accelerator, "__init__", with_template)
+    sim = started()
+    pilot_at(sim, "s0")
+    sim.settle()
+    sim.run_for(2)
+    return sim
+
+
+def answer(sim, template, name):
+    probe = Probe(sim, name=name)
+    probe.send(wire.Ask(1, SHORT, wording=template and Wording(template)))
+    return probe.wait_for(wire.Admit | wire.Error)
+
+
+def test_a_cell_takes_only_what_was_written_for_the_model_that_it_gives_now(sim):
+    def seeds(other):
+        return {
+            sim.machines[s.name].verifier.seed for s in sim.fleet.servers if sim.fleet.phone_url(s) in other.servers
+        }
+
+    for given, stale in (NEW, OLD), (OLD, NEW):
+        other = answer(sim, stale, f"stale {given}")
+        assert (other.code, other.wording.template, seeds(other)) == ("other_model", given, {given})
+        assert isinstance(answer(sim, given, f"right {given}"), wire.Admit)
+        assert isinstance(answer(sim, None, f"plain {given}"), wire.Admit)
+        if given == NEW:
+            sim.faults.kill(sim.machines["s1"])
+            sim.run_for(5)
+
+
+def test_a_reply_that_moves_before_its_first_token_keeps_its_model(sim):
+    first, second, wording = Probe(sim), Probe(sim, cell=2), Wording(NEW)
+    first.wait_for(wire.Status)
+    first.send(wire.Ask(1, SHORT, wording=wording))
+    first.send(wire.Leave())
+    sim.run_for(1)
+    second.send(wire.Resume(1, wire.session_id("probe", SHORT), 0, from_cell=0, wording=wording))
+    second.finish()
+    assert not first.tokens() and second.tokens() == target_reply(NEW, SHORT)
