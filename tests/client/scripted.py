@@ -20,7 +20,7 @@ def rules(request):
 
 
 def to_message(named):
-    kind = getattr(wire, named["type"])
+    kind = wire.Doubted if "term" in named else getattr(wire, named["type"])
     fields = {key: value for key, value in named.items() if key != "type"}
     for key, value in fields.items():
         if key in BINARY_FIELDS and isinstance(value, str):
@@ -237,7 +237,7 @@ class World(Listener):
                 assert abs(real[key] - value) <= 1 if key.endswith("_ms") else real[key] == value, real
 
     def check_tokens(self, final, draft=None):
-        assert self.session.tokens == final, self.session.tokens
+        assert self.session.shown == final, self.session.shown
         assert draft in (None, self.session.draft.tokens), self.session.draft.tokens
 
     def check_outcome(self, outcome):

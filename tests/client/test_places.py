@@ -4,7 +4,6 @@ import pytest
 from client.scripted import World
 
 REQUEST = {"prompt": "Next train?", "seed": 7, "max_tokens": 20}
-NEVER_AGES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-request-waits-for-a-closed-cell.md")
 
 
 def ask_at(world, url, cell):
@@ -16,7 +15,7 @@ def ask_at(world, url, cell):
     return next(each["type"] for each in world.sent if each["url"] == url and each["type"] in ("Ask", "Resume"))
 
 
-@pytest.mark.parametrize(("later_s", "sent"), [(1, "Resume"), pytest.param(30 * 86_400, "Ask", marks=NEVER_AGES)])
+@pytest.mark.parametrize(("later_s", "sent"), [(1, "Resume"), (30 * 86_400, "Ask")])
 def test_it_depends_on_the_first_cell_only_while_that_may_have_the_reply(later_s, sent):
     world = World()
     ask_at(world, "ws://east", 1)

@@ -98,7 +98,6 @@ def test_replies_resume_among_stations_that_are_over_a_second_apart():
     sim.conclude()
 
 
-@known("replies-wait-in-doubt", "resume was broken")
 def test_a_rider_who_moves_out_of_a_cell_in_doubt_resumes_in_time():
     sim = running(LONG | {"count": 2}, LONG | {"cell": 1, "count": 1}, servers=4, for_s=3)
     for restart in [sim.faults.inject("kill", machine) for machine in sim.machines.values()][:3]:

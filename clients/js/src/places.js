@@ -1,16 +1,23 @@
 // Where a phone's replies are saved. No cell can find a reply that it never served, so the phone must remember.
 
 const PLACES_KEPT = 256;
+export const LONGEST_RETENTION_MS = 86_400_000;
+
+const NOWHERE = { session: null, cell: 0, shown: false, servedOn: 0, length: 0, textHash: 0, unchecked: false };
 
 const spelled = (request) => JSON.stringify({ ...request, seed: null });
 
 export class Places {
   #latest = [];
 
-  /** Its `session`, the `cell` that last admitted it, and whether it has been `shown` any token. */
+  /**
+   * Its `session`, the `cell` that last admitted it, whether it has been `shown` any token, and the date it was last
+   * `servedOn`. `length` and `textHash` are of the most that the app has been given. An `unchecked` reply began again
+   * without its cell's word, and has yet to repeat those tokens.
+   */
   of(request) {
     const same = ({ request: other }) => `${other.seed}` === `${request.seed}` && spelled(other) === spelled(request);
-    const place = this.#latest.find(same) ?? { request, session: null, cell: 0, shown: false };
+    const place = this.#latest.find(same) ?? { request, ...NOWHERE };
     this.#latest = [place, ...this.#latest.filter((other) => other !== place)].slice(0, PLACES_KEPT);
     return place;
   }

@@ -21,12 +21,12 @@ export class Reply extends EventTarget {
 
   /** The final tokens so far. */
   get tokens() {
-    return [...this.#session.chain.final];
+    return [...this.#session.shown];
   }
 
   /** The drafter's guesses at what follows them. */
   get draft() {
-    return [...this.#session.chain.draft];
+    return this.#session.withheld ? [] : [...this.#session.chain.draft];
   }
 
   /** "end", "length", "stop" or "cancelled"; null while the reply runs, and after an error. */
@@ -56,10 +56,9 @@ export class Reply extends EventTarget {
   /** Gives each final token once, in order, and then throws if the reply failed. Leaving the loop cancels it. */
   async *[Symbol.asyncIterator]() {
     const session = this.#session;
-    const { final } = session.chain;
     try {
-      for (let given = 0; given < final.length || session.running;) {
-        if (given < final.length) yield final[given++];
+      for (let given = 0; given < session.shown.length || session.running;) {
+        if (given < session.shown.length) yield session.shown[given++];
         else await new Promise((wake) => session.addEventListener("change", wake, { once: true }));
       }
       if (session.error) throw session.error;

@@ -1,6 +1,7 @@
 // One request's side of the protocol: asking, resuming, taking acks and sending drafts.
 import { Chain } from "./chain.js";
 import { PhoneError } from "./error.js";
+import { LONGEST_RETENTION_MS } from "./places.js";
 import { crc32 } from "./quoting.js";
 import { Tree } from "./tree.js";
 import { pack } from "./wire.js";
@@ -13,8 +14,10 @@ const LEAST_RETRY_MS = 50;
 // A second less than a silent phone's seat is kept.
 const SEAT_SAFE_MS = 9000;
 const FINISHES = [null, "end", "length", "stop"];
+const LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept";
 
 const littleEndian = (token) => [0, 8, 16, 24].map((shift) => (token >>> shift) & 255);
+const hashOf = (tokens) => crc32(tokens.flatMap(littleEndian));
 
 export class Session extends EventTarget {
   finish = null;
@@ -26,6 +29,8 @@ export class Session extends EventTarget {
   wording;
   /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
   wantsSpares = false;
+  /** The app may have no token yet, since the place is unchecked. */
+  withheld = false;
 
   #ticket;
   #nextTicket;
@@ -41,6 +46,8 @@ export class Session extends EventTarget {
   /** How many tokens an earlier page had. It may have been shown more, until an ack with tokens has come. */
   #hadBefore = 0;
   #acked = false;
+  /** The term of another cell, which has the reply and is in doubt. */
+  #doubtThere = null;
   #quotable = false;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
@@ -75,6 +82,7 @@ export class Session extends EventTarget {
       this.chain.final.push(...earlier.tokens);
     }
     place.shown ||= this.#hadBefore > 0;
+    this.withheld = place.unchecked && !this.#id;
     drafting.restart(this);
   }
 
@@ -82,12 +90,17 @@ export class Session extends EventTarget {
     return !this.finish && !this.error;
   }
 
+  /** The tokens that the app may have. */
+  get shown() {
+    return this.withheld ? [] : this.chain.final;
+  }
+
   get admitted() {
     return this.#id !== null;
   }
 
   get place() {
-    return this.#id && { session: this.#id, cell: this.#place.cell };
+    return this.withheld ? null : this.#id && { session: this.#id, cell: this.#place.cell };
   }
 
   /** The session to resume. A request that is asked again has one too, if another cell has its reply. */
@@ -99,6 +112,7 @@ export class Session extends EventTarget {
     this.#cell = cell;
     this.#links = links;
     this.#refused = false;
+    if (!this.#id && this.#resumed && Date.now() > this.#place.servedOn + LONGEST_RETENTION_MS) this.#startOver(true);
     this.switched();
   }
 
@@ -174,10 +188,32 @@ export class Session extends EventTarget {
   #vouch() {
     if (!this.#links.primary) return {};
     const { epoch, doubt = 0 } = this.#links.primary.status;
-    const hasAll = this.#acked && this.chain.final.length >= this.#hadBefore;
-    const { vouch, renew } = this.#voucher.sending(this.#cell, epoch, doubt, hasAll);
-    if (renew) this.#ticket = this.#nextTicket();
+    const vouch = this.#vouchTo(this.#cell, epoch, doubt);
     return vouch ? { text_hash: 0, vouch } : {};
+  }
+
+  #vouchTo(cell, epoch, doubt) {
+    const hasAll = this.#acked && !this.withheld && this.chain.final.length >= this.#hadBefore;
+    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, hasAll);
+    if (renew) this.#ticket = this.#nextTicket();
+    return vouch;
+  }
+
+  /** The app did ask, so it may. If the first reply may still exist, the app must never be shown another. */
+  #startOver(unchecked) {
+    const place = this.#place;
+    [place.session, place.length, this.#ticket] = [null, unchecked ? place.length : 0, this.#nextTicket()];
+    place.unchecked = this.withheld = place.length > 0;
+  }
+
+  /** False, and only once, if the reply that began again turns out to be another. */
+  #repeatsFirstReply(finished) {
+    const [place, { final }] = [this.#place, this.chain];
+    if (!finished && final.length < place.length) return true;
+    place.unchecked = false;
+    this.withheld = final.length < place.length || hashOf(final.slice(0, place.length)) !== place.textHash;
+    if (this.withheld) place.length = 0;
+    return !this.withheld;
   }
 
   /** The first token settles a reply's model. */
@@ -197,8 +233,7 @@ export class Session extends EventTarget {
 
   #fail({ code, message, wording, servers }) {
     if (code === "unknown_session" && !this.#id && this.#resumed) {
-      // The app did ask, so it may start over.
-      [this.#place.session, this.#ticket] = [null, this.#nextTicket()];
+      this.#startOver(false);
       this.ask();
     } else {
       const savedDiffers = code === "text_differs" && !this.#acked;
@@ -208,19 +243,29 @@ export class Session extends EventTarget {
   }
 
   #resume() {
-    const { session, cell } = this.#place;
+    const { session, cell, servedOn } = this.#place;
     const { final } = this.chain;
+    const waitedMs = this.#id ? performance.now() - this.#progressAt : Math.max(Date.now() - servedOn, 0);
     return {
       type: "Resume",
       session,
       position: final.length,
-      waited_ms: Math.min(Math.round(performance.now() - this.#progressAt), 2 ** 31 - 1),
+      waited_ms: Math.min(Math.round(waitedMs), 2 ** 31 - 1),
       from_cell: cell === this.#cell ? null : cell,
-      ...(final.length > 0 && { text_hash: crc32(final.flatMap(littleEndian)) }),
+      ...(final.length > 0 && { text_hash: hashOf(final) }),
+      ...(this.#doubtThere && { vouch_there: this.#vouchTo(...this.#doubtThere) }),
     };
   }
 
-  #wait({ reason }) {
+  #wait({ reason, term }) {
+    if (reason === LONG_SILENT && !this.#id && this.#resumed) {
+      this.#startOver(true);
+      return this.ask();
+    }
+    if (term && `${term}` !== `${this.#doubtThere}`) {
+      this.#doubtThere = term;
+      return this.ask();
+    }
     if (this.#askAt === null) return this.ask();
     this.refusal = reason;
     this.#repeats = 1;
@@ -240,7 +285,8 @@ export class Session extends EventTarget {
     this.#id ??= session;
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
     this.#quotable = true;
-    Object.assign(this.#place, { session: this.#id, cell: this.#cell });
+    Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
+    this.#doubtThere = null;
     this.#changed();
     if (!fromPrimary) return;
     this.#askAt = this.refusal = null;
@@ -269,10 +315,14 @@ export class Session extends EventTarget {
     if (fresh.length > 0) {
       const won = this.chain.won(fresh);
       this.accepted += won;
-      this.#progressAt = performance.now();
+      [this.#progressAt, this.#place.servedOn] = [performance.now(), Date.now()];
       if (this.#orderedAt !== null) this.#drafting.turned(this.#progressAt - this.#orderedAt, won);
     }
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
+    if (this.withheld && !this.#repeatsFirstReply(ack.finish !== 0)) {
+      const message = "the first reply's cell does not answer, and this one gives another; ask again to have it";
+      return this.abandon(new PhoneError("contradiction", message));
+    }
     if (ack.finish !== 0) {
       this.leave();
       this.end({ finish: FINISHES[ack.finish] ?? "end" });
@@ -319,6 +369,9 @@ export class Session extends EventTarget {
   }
 
   end({ finish = null, error = null }) {
+    const { shown } = this;
+    if (shown.length > this.#place.length || (finish && finish !== "cancelled"))
+      Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown) });
     this.finish = finish;
     this.error = error;
     this.refusal = null;

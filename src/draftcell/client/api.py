@@ -76,7 +76,7 @@ class Reply(Listener):
     @property
     def tokens(self) -> list[int]:
         """All that is final so far."""
-        return list(self._session.tokens)
+        return list(self._session.shown)
 
     @property
     def finish(self) -> Finish:
@@ -109,8 +109,8 @@ class Reply(Listener):
         session.draft.least_ahead = SHOWN_DRAFT_TOKENS if drafts else 0
         draft: list[int] = []
         while True:
-            if self._read < len(session.tokens) or (drafts and draft != session.draft.tokens):
-                final, draft = session.tokens[self._read :], list(session.draft.tokens)
+            if self._read < len(session.shown) or (drafts and not session.withheld and draft != session.draft.tokens):
+                final, draft = session.shown[self._read :], list(session.draft.tokens)
                 self._read += len(final)
                 yield Update(final, list(draft))
             elif session.over:
@@ -132,10 +132,10 @@ class Reply(Listener):
 
     async def __aiter__(self) -> AsyncIterator[int]:
         session = self._session
-        while self._read < len(session.tokens) or not session.over:
-            if self._read < len(session.tokens):
+        while self._read < len(session.shown) or not session.over:
+            if self._read < len(session.shown):
                 self._read += 1
-                yield session.tokens[self._read - 1]
+                yield session.shown[self._read - 1]
             else:
                 await self._wait()
         await self._raise_if_failed()

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from draftcell.protocol.phone import Request, session_id
 
 PLACES_KEPT = 256
+LONGEST_RETENTION_S = 86_400
 
 
 @dataclass(slots=True)
@@ -12,6 +13,10 @@ class Place:
     session: bytes | None = None
     cell: int = 0  # that last admitted it
     shown: bool = False  # it has had tokens. A retry may still call it new.
+    served_on: float = 0.0  # the date, which also counts time asleep
+    length: int = 0  # of the most that the app has been given
+    text_hash: int = 0  # of that
+    unchecked: bool = False  # it began again without its cell's word, and has yet to repeat those tokens
 
 
 class Places:

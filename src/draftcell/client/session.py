@@ -8,17 +8,19 @@ import msgspec
 from draftcell.client.drafting import LARGEST_COUNT, Drafting
 from draftcell.client.errors import ClientError, ContradictionError, OtherModelError, RequestError
 from draftcell.client.links import TICK_S, Links
-from draftcell.client.places import Place
+from draftcell.client.places import LONGEST_RETENTION_S, Place
 from draftcell.client.quoting import Quoter
 from draftcell.client.vouching import Voucher
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
 from draftcell.protocol.phone import (
+    LONG_SILENT,
     MISSING_TEXT,
     Ack,
     Admit,
     Alive,
     Answer,
+    Doubted,
     Finish,
     Leave,
     NamingAdmit,
@@ -123,6 +125,15 @@ class Session:
         self._quoter = quoter
         self._misses = 0
         self._retry: Timer | None = None
+        self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
+        self.withheld = place.unchecked
+        if self._resumed is not None and clock.date() > place.served_on + LONGEST_RETENTION_S:
+            self._start_over(unchecked=True)
+
+    @property
+    def shown(self) -> list[int]:
+        """The tokens that the app may have."""
+        return [] if self.withheld else self.tokens
 
     def uploading(self) -> bool:
         """Its ask may still be on the way up, so the cell cannot be blamed for not answering."""
@@ -163,13 +174,13 @@ class Session:
         elif not by_primary:
             return
         elif isinstance(message, Wait):
-            self._wait(message.reason)
+            self._wait(message)
         elif isinstance(message, Refuse):
             self._refuse(message)
         elif isinstance(message, OtherModel):
             self.end(OtherModelError(message.message, message.wording, self._links.safe(message.servers)))
         elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
-            self._place.session, self.ticket = None, self._next_ticket()  # the app did ask, so it may start over
+            self._start_over(unchecked=False)
             self._ask()
         elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
@@ -182,6 +193,8 @@ class Session:
         self._listener.ended(error)
 
     def stop(self) -> None:
+        if not self.over and (len(self.shown) > self._place.length or self.finish):
+            self._place.length, self._place.text_hash = len(self.tokens), hash_of(array("I", self.tokens))
         self.over = True
         self._cancel_retry()
         self.draft.stop()
@@ -191,6 +204,23 @@ class Session:
     def _resumed(self) -> bytes | None:
         """The session to resume. A request that is asked again has one too, if another cell has its reply."""
         return self.id or (None if self._place.cell == self._cell else self._place.session)
+
+    def _start_over(self, unchecked: bool) -> None:
+        """The app did ask, so it may. If the first reply may still exist, the app must never be shown another."""
+        place, self.ticket = self._place, self._next_ticket()
+        place.session, place.length = None, place.length * unchecked
+        place.unchecked = self.withheld = place.length > 0
+
+    def _repeats_first_reply(self, finish: Finish) -> bool:
+        """False, and only once, if the reply that began again turns out to be another."""
+        place, tokens = self._place, self.tokens
+        if finish or len(tokens) >= place.length:
+            place.unchecked = False
+            if len(tokens) < place.length or hash_of(array("I", tokens[: place.length])) != place.text_hash:
+                place.length = 0
+                return False
+            self.withheld = False
+        return True
 
     def _ask(self, repeats: int = 0) -> None:
         """Each repeat waits twice as long, since on a thin uplink it only queues behind the one before."""
@@ -202,12 +232,14 @@ class Session:
             ask = self._quoter.ask(self.ticket, self.request, self._misses)
             data = encode_ask(msgspec.structs.replace(ask, vouch=vouch, wording=self._wording))
         else:
-            waited_ms = min(int((now - self.advanced_at) * 1000), LARGEST_COUNT)
+            waited_s = now - self.advanced_at if self.id else max(self._clock.date() - self._place.served_on, 0)
+            waited_ms = min(int(waited_s * 1000), LARGEST_COUNT)
             text_hash = hash_of(array("I", self.tokens)) if self.tokens else None
             from_cell = None if self._place.cell == self._cell else self._place.cell
             place = resumed, len(self.tokens), waited_ms, from_cell, text_hash
             wording = None if self.tokens else self._wording  # the first token settles a reply's model
-            data = encode_resume(Resume(self.ticket, *place, vouch=vouch, wording=wording))
+            there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
+            data = encode_resume(Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there))
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer
@@ -226,13 +258,17 @@ class Session:
     def _vouch(self) -> int:
         if (primary := self._links.primary) is None or (status := primary.status) is None:
             return 0
-        vouch, renew = self._voucher.sending(self._cell, status.epoch, status.doubt, bool(self.tokens))
+        return self._vouch_to(self._cell, status.epoch, status.doubt)
+
+    def _vouch_to(self, cell: int, epoch: int, doubt: int) -> int:
+        vouch, renew = self._voucher.sending(cell, epoch, doubt, bool(self.shown))
         if renew:
             self.ticket = self._next_ticket()
         return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
+        self._place.served_on, self._doubt_there = self._clock.date(), None
         if by_primary:
             self._answer_by = None
             self._cancel_retry()
@@ -260,7 +296,13 @@ class Session:
                 return
             new = new[len(known) :]
         tokens += new
-        self._place.shown |= bool(new)
+        if new:
+            self._place.shown, self._place.served_on = True, self._clock.date()
+        if self.withheld and not self._repeats_first_reply(ack.finish):
+            self._contradicted(
+                "the first reply's cell does not answer, and this one gives another; ask again to have it"
+            )
+            return
         if ack.finish:
             self.draft.count(new)
             self._complete(ack)
@@ -287,12 +329,18 @@ class Session:
         self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
         self._listener.refused(refusal.reason, retry_s)
 
-    def _wait(self, reason: str) -> None:
-        if self._answer_by is None:
+    def _wait(self, wait: Wait) -> None:
+        if wait.reason == LONG_SILENT and self.id is None and self._resumed is not None:
+            self._start_over(unchecked=True)
+            self._ask()
+        elif isinstance(wait, Doubted) and wait.term != self._doubt_there:
+            self._doubt_there = wait.term
+            self._ask()
+        elif self._answer_by is None:
             self._ask()
         else:
             self._links.flowing, self._repeats = True, 0
-        self._listener.held(reason)
+        self._listener.held(wait.reason)
 
     def _wait_on(self) -> None:
         """An empty ack ahead of the admission is a sign of progress, so the request need not go up again."""
