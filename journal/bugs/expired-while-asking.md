@@ -1,6 +1,6 @@
 # A reply expired while its phone was asking for it
 
-State: partly fixed; the old cell cannot hear a phone from across a cut
+State: fixed, unless neither the new cell nor the record store reaches the old one
 
 Found by: testers of the core and of moves, on real processes at 8abbf692
 
@@ -30,14 +30,24 @@ A cell in doubt saves up to 8,000 more waits, and each request that waits goes t
 
 Stamping every copy that is asked for would have been simpler. But a short copy would then outlive the doubt and pass for whole, as the mutant `wait-restamps` shows.
 
+## Two more cases
+
+A reader of that fix found that the reply also expired if only the two cells were cut apart. The model's seed 1163 had another. A rider turned back before she heard that the new cell had taken her reply.
+Her own cell's disks were then restored, but for one that was away. She asked each second, but her cell had forgotten where the reply went, and it expired in the other.
+
+A request that waits, and whose reply may be elsewhere, now goes into a list in the record store (`cell/sought.py`). Every server reads that 30 times a retention, and a cell that has the reply keeps it.
+The model's mutant is `wait-untold`, and the last three tests of `tests/sim/test_asking_keeps.py` show both cases on the servers' code.
+
+| Other options, by reasoning | Why not |
+| --- | --- |
+| A third server passes the wait on | It fails if the fleet is cut in two, and a cell that has forgotten would have to tell every server |
+| The phone names the cell that it tried | It mends only the second case, and not for phones of 0.5.0 |
+| A list with no bound | etcd keeps 50,000 old values, and stops at 2 GiB. 400 requests take at most 20 kB. |
+
+Each server makes one more read every 30 s, and a write as often while riders wait so. The list has a session's id, its owner's hash and a 32-bit hash of its text, until 400 others have followed.
+A wait takes up to a minute to arrive, so it does not save a reply that had less than that left, and text may stay that much longer. A server lists 100 requests a turn, so more than four busy ones can push each other's out unread.
+
 ## What is left
 
-If no message from the new cell reaches the old one for `retention_s`, the reply still expires. The old cell receives exactly what it would if the rider had gone home, and must then delete the text.
-
-## A second reading
-
-It stands if nothing at all reaches the old cell. But the reply also expires if only the two cells are cut apart. The record store, a third server or the phone itself could then carry the wait. That is left to try.
-
-The model has one more case, in its seed 1163, which its excuse for a reply that expired where it moved to had hidden. A rider turns back before she hears that the new cell took her reply. Her own cell's disks are then restored, but for one that is away.
-She asks each second, and is told to wait. Her cell has forgotten where the reply went, so it expires in the other, and she gets an error when the missing server returns with all that she was shown.
-The phone knows which cell it tried, and could say so. `tests/model/test_model.py` has this as an expected failure. It was not tried on the servers' own code.
+If neither the new cell nor the store reaches the old cell for `retention_s`, the reply expires. A site whose backhaul is cut receives exactly what it would if the rider had gone home, and must then delete the text.
+A third server could still help if it alone reached both cells while one of them lacked the store. That was not built.
