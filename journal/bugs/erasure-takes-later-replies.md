@@ -18,13 +18,14 @@ An erasure has no time, so it took every session that had not heard of it.
 - The command grants an etcd lease that is named after the erasure and holds no key. What has run off it is the erasure's age, at least. A server reads that with each new erasure, and passes it on with it.
 - A primary notes when it opened each session (`engine/seating/births.py`). If that was after all of the rider's new erasures, the session names them, and is sent whole to the standbys.
 - Ages are cut by a second, and by a tenth at each server, for clocks that run at different rates. A session is as old as the steady clock or the date says, whichever is more, and as old as any session that it quotes.
+- The command sends the age with each call, by its own clock or the lease. A hub's workers pass it to each other.
 - The command refuses, before it records anything, if a server of 0.4.0 answers.
 
 Comparing two machines' dates would have been simpler, but a wrong one would then keep erased text.
 
 ## The tests
 
-`tests/sim/test_later_replies.py`, `tests/ops/test_erase_before_upgrade.py`, and one on a real etcd in `tests/storage/test_stored_erasures.py`. The model has no such rule: a spared session is one that names the erasure.
+`tests/sim/test_later_replies.py`, `tests/ops/test_erase_before_upgrade.py`, `tests/ops/test_erase_spares.py`, and one on a real etcd in `tests/storage/test_stored_erasures.py`. The model has no such rule: a spared session is one that names the erasure.
 
 ## What it cost
 
@@ -33,7 +34,6 @@ A standby drops its copy as it hears of the erasure, so a spared reply is on one
 
 ## What is left
 
-The erasure wins if the session's primary has changed or restarted, or the rider has moved. It also wins if the server first hears of it with no age: from the command itself, from another worker of its hub,
-from SQLite, or from an etcd that has lost the lease or begun it again. Time did not allow passing births to successors, or ages between workers.
+The erasure wins if the session's primary has changed or restarted, or the rider has moved. It also wins if the server first hears of it with no age: from SQLite, or from an etcd that has lost the lease or begun it again.
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.

@@ -1,6 +1,6 @@
-# Any erasure deletes the files that a disk cannot read
+# Any erasure deleted the files that a disk could not read
 
-State: open
+State: fixed
 
 Found by: a tester of [the fix for read errors](passing-read-error-destroyed-text.md), at 1a37dce4
 
@@ -12,10 +12,17 @@ A server with the last copy of 17 replies had passing read errors. `erase` of an
 
 Nothing shows whose text an unreadable file holds, and `erase` promises that no file has the name's.
 
-## What is left to try
+## The fix
 
-The server cannot keep both promises on time. It could keep the file, and fail `erase` until the file reads or the retention ends. That was not built: a purge that waits now holds up the folder's other sweeps.
+The server cannot keep both promises on time, so the erasure waits. Its sweep deletes everything else, and leaves those files. The server then tells `erase` why it is unfinished, and the command exits with 1.
+A file that can be read again goes through a start, which drops the erased sessions. `drain --erase` means every session, so it still deletes them.
 
-## The test
+Making the sweep itself wait was the first idea, and would have held up the folder's expiry.
 
-`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py` is expected to fail.
+## What it cost
+
+An erased rider's text may stay in such a file for up to `retention_s`, unserved, and `erase` fails for as long. An operator who would rather lose the file can delete it.
+
+## The tests
+
+`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py`, and `tests/ops/test_erase_spares.py`.

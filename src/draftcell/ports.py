@@ -130,8 +130,15 @@ class Disk(Protocol):
 
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callable[[], object]) -> None: ...
 
-    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
-        """Finish the scrubs of the writes that are done, and delete files that were set aside that long ago."""
+    def sweep(self, older_than_s: float, done: Callable[[], object], unread_s: float) -> None:
+        """Finish the scrubs of the writes that are done, and delete files that were set aside that long ago.
+
+        Those that the disk could not read may be the last copy of some reply, so they have an age of their own.
+        """
+
+    @property
+    def unread(self) -> bool:
+        """Whether the last sweep left any of those."""
 
 
 class ErasureFile(Protocol):

@@ -92,7 +92,6 @@ def test_a_folder_is_refused_over_its_own_backup_only_once_that_has_been_started
     assert_refused_and_unchanged(shutil.copytree(path, backup, dirs_exist_ok=True))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-unread-files.md")
 def test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet(tmp_path, monkeypatch):
     async def erase():
         async with opened(tmp_path) as (folder, copy):

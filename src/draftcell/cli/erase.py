@@ -9,7 +9,9 @@ import time
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import replace
 
+from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
@@ -19,7 +21,7 @@ from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
 from draftcell.protocol.greeting import UNNAMED_RELEASE
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
-from draftcell.sessions.erasures import owner, writes
+from draftcell.sessions.erasures import CLOCK_RATE, owner, writes
 from draftcell.settings import Fleet, ServerSettings, edition_number
 
 RETRY_S = 0.5
@@ -58,6 +60,8 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
     servers, editions = {each.name: each for each in fleet.servers}, {fleet.edition}
 
     async def tell(server: ServerSettings) -> None:
+        ours = getattr(statuses.get(server.name), "release", __version__) == __version__  # 0.5.0 refuses an age
+        body = msgspec.json.encode(replace(erasure, age_s=time.monotonic() - made_at) if ours else erasure)
         try:
             async with admin.request("POST", server, "/erase", ERASE_WITHIN_S + 2, body) as response:
                 answer = msgspec.json.decode(await response.read(), type=Erased)
@@ -70,12 +74,15 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
         except AdminError as error:
             failures[server.name] = error
 
-    body, unrecorded = msgspec.json.encode(erasure), "it has not been asked"
+    unrecorded, packed = "it has not been asked", owner(erasure.phone) + bytes.fromhex(erasure.id)
     async with AdminClient(fleet) as admin:
-        _check_releases((await admin.statuses(fleet.servers)).values())
+        _check_releases((statuses := await admin.statuses(fleet.servers)).values())
         print(f"erasure {erasure.id}", flush=True)
+        made_at = time.monotonic()
         while True:
-            unrecorded = unrecorded and await _record(fleet, owner(erasure.phone) + bytes.fromhex(erasure.id))
+            if unrecorded:
+                unrecorded, age_s = await _record(fleet, packed)
+                made_at = min(made_at, time.monotonic() - age_s)
             await asyncio.gather(*(tell(each) for name, each in servers.items() if unrecorded or name not in answers))
             while added := [each for name, each in servers.items() if name not in answers and name not in failures]:
                 await asyncio.gather(*map(tell, added))
@@ -98,19 +105,19 @@ def _check_releases(statuses: Iterable[ServerStatus | AdminError]) -> None:
         )
 
 
-async def _record(fleet: Fleet, packed: bytes) -> str:
-    """Why the record store lacks the erasure, if it may."""
+async def _record(fleet: Fleet, packed: bytes) -> tuple[str, float]:
+    """Why the record store lacks the erasure, if it may, and for how long it has had it, at least."""
     try:
         async with opened(fleet.records) as store, asyncio.timeout(2 * ANSWER_WITHIN_S):
             if not await store.read(LINEAGE):
-                return "no server has used it"
+                return "no server has used it", 0.0
             while write := next(writes([packed[0]], await store.read_erasures([packed[0]]), packed), None):
                 if not await store.write_erasures(write):  # another erasure came first
                     await asyncio.sleep(random.uniform(0, RETRY_S / 5))
             await store.start_age(packed)
+            return "", CLOCK_RATE * await store.age_s(packed)
     except (StoreError, UserError, TimeoutError) as error:
-        return str(error) or "no answer in time"
-    return ""
+        return str(error) or "no answer in time", 0.0
 
 
 def _verdict(erasure: Erasure, unrecorded: str, left: list[AdminError]) -> int:

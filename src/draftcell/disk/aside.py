@@ -6,6 +6,7 @@ import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from math import inf
 from pathlib import Path
 
 from draftcell.disk.files import look, sync
@@ -36,7 +37,7 @@ def scratch(folder: Path, purpose: str) -> Iterator[Path]:
         shutil.rmtree(path, ignore_errors=True)
 
 
-def delete_set_aside(folder: Path, older_than_s: float) -> None:
+def delete_set_aside(folder: Path, older_than_s: float, unread_s: float = inf) -> None:
     """Each of a server's workers does this after it has set its own files aside, so another may get there first.
 
     Files from elsewhere may hold text that was erased before they came, so after any erasure they are not kept.
@@ -47,7 +48,7 @@ def delete_set_aside(folder: Path, older_than_s: float) -> None:
             with suppress(FileNotFoundError):
                 if (age_s := time.time() - aside.lstat().st_mtime) < 0:  # the date has been put back, so count from now
                     os.utime(aside, follow_symlinks=False)
-                if max(age_s, 0) < older_than_s and (aside.name == UNREAD or not erased):
+                if max(age_s, 0) < (unread_s if aside.name == UNREAD else 0 if erased else older_than_s):
                     break
                 delete(aside)
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from draftcell.disk import layout
-from draftcell.disk.aside import delete_set_aside, set_aside
+from draftcell.disk.aside import UNREAD, delete_set_aside, set_aside
 from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.cell_queue import RETRY_EVERY_S, WARN_EVERY_S, CellQueue
 from draftcell.disk.conversion import convert
@@ -66,6 +66,7 @@ class DataFolder:
         self.path = path
         self.in_memory: Callable[[int], list[bytes]] = lambda cell: []  # entries that could begin a cell's log anew
         self.keep_stamp: Callable[[], object] = lambda: None  # writes the folder's stamp if it is gone; on any thread
+        self.unread = False
         self._restart = restart
         self._loop = asyncio.get_running_loop()
         self._part = part
@@ -126,10 +127,10 @@ class DataFolder:
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callable[[], object]) -> None:
         self._queue(cell).submit(entries, compaction, done)
 
-    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+    def sweep(self, older_than_s: float, done: Callable[[], object], unread_s: float = inf) -> None:
         if not self._closing.is_set():
             tidy = {each: each.look() for each in self._queues.values()}
-            self._sweeper.submit(watched(self._loop, partial(self._sweep, tidy, older_than_s, done)))
+            self._sweeper.submit(watched(self._loop, partial(self._sweep, tidy, (older_than_s, unread_s), done)))
 
     def close(self) -> None:
         """Finish the queued writes if the disk allows. No more callbacks are made."""
@@ -207,7 +208,9 @@ class DataFolder:
                     return self._call_back(self._damaged)
         return None
 
-    def _sweep(self, tidy: dict[CellQueue, threading.Event], older_than_s: float, done: Callable[[], object]) -> None:
+    def _sweep(
+        self, tidy: dict[CellQueue, threading.Event], ages_s: tuple[float, float], done: Callable[[], object]
+    ) -> None:
         with suppress(OSError, UserError):  # the next sweep tries again
             self._mend_top(sweeping=True)
         while not self._closing.is_set():
@@ -215,7 +218,8 @@ class DataFolder:
                 ready = all(each.wait(RETRY_EVERY_S) for each in tidy.values())
                 for queue in tidy:
                     queue.files.sweep()
-                delete_set_aside(self.path, older_than_s)
+                delete_set_aside(self.path, *ages_s)
+                self.unread = any((self.path / UNREAD).glob("*"))
             except OSError as error:
                 log.warning("cannot delete expired files from %s: %s", self.path, error)
                 self._closing.wait(WARN_EVERY_S)
@@ -227,7 +231,7 @@ class DataFolder:
     def _await_room(self, retention_s: int) -> None:
         while not self._closing.wait(LOOK_FOR_ROOM_EVERY_S):
             with suppress(OSError):
-                delete_set_aside(self.path, retention_s)
+                delete_set_aside(self.path, retention_s, retention_s)
             if not is_full(self.path):
                 self._room.set()
                 return

@@ -14,6 +14,7 @@ class WaitingDisk:
     """Fills `Disk` with no thread. Nothing is written until `finish`."""
 
     def __init__(self, path: Path) -> None:
+        self.unread = False
         self._path = path
         self._cells: dict[int, CellFiles] = {}
         self._writes: deque[tuple[CellFiles, list[bytes], Compaction | None, Callable[[], object]]] = deque()
@@ -30,7 +31,7 @@ class WaitingDisk:
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callable[[], object]) -> None:
         self._writes.append((self._files(cell), entries, compaction, done))
 
-    def sweep(self, older_than_s: float, done: Callable[[], object]) -> None:
+    def sweep(self, older_than_s: float, done: Callable[[], object], unread_s: float) -> None:
         raise NotImplementedError("only a running server sweeps")
 
     def finish(self) -> None:

@@ -80,11 +80,12 @@ class ServerStatus(Struct):
         return self.draining and not self.helping and all(cell.role == "spare" for cell in self.cells)
 
 
-class Erasure(Struct, forbid_unknown_fields=True):
+class Erasure(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """POST /erase"""
 
     phone: str
     id: Annotated[str, Meta(pattern=ERASURE_ID)]
+    age_s: Annotated[float, Meta(ge=0)] = 0.0  # since it was first ordered, at least
 
 
 class Erased(Struct):

@@ -20,6 +20,7 @@ class Copies(dict[int, SessionLog]):
         self._sweep_at = 0.0
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
+        self._purge_of_all = 0  # the last one
         erasures.listeners.append(lambda new: self.purge())  # files that were set aside may hold that text too
 
     def __missing__(self, cell: int) -> SessionLog:
@@ -38,9 +39,16 @@ class Copies(dict[int, SessionLog]):
             self._sweep_at = now + AUDIT_S
             self._sweep(retention_s, self.purges_done)
 
-    def purge(self) -> int:
-        """No file has a trace of what was erased or discarded so far, once `purges_done` reaches the result."""
+    @property
+    def unread(self) -> bool:
+        """Some file cannot be read yet, so nothing shows whose text it has."""
+        return self._disk.unread
+
+    def purge(self, unread_too: bool = False) -> int:
+        """No readable file has what was erased or discarded so far, once `purges_done` reaches the result."""
         self._purges_asked += 1
+        if unread_too:
+            self._purge_of_all = self._purges_asked
         return self._purges_asked
 
     def _sweep(self, older_than_s: float, purges: int) -> None:
@@ -48,4 +56,5 @@ class Copies(dict[int, SessionLog]):
             self._sweeping, self.purges_done = False, purges
 
         self._sweeping = True
-        self._disk.sweep(older_than_s, swept)
+        unread_s = 0 if self.purges_done < self._purge_of_all <= purges else self._retention_s
+        self._disk.sweep(older_than_s, swept, unread_s)

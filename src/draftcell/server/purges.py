@@ -13,19 +13,23 @@ from draftcell.sessions.erasures import owner
 
 POLL_S = 0.02
 COUNTS_KEPT = 100
+UNREAD = (
+    "its disk cannot read the files in corrupt-unread, which may be the last copy of other riders' replies; "
+    "wait until they can be read or `retention_s` has passed, or delete that folder"
+)
 
 
 async def discard(node: Node) -> None:
     with suppress(UserError):  # the node says why
         await _until(lambda: not (node.drained() and node.indispensable()))
     node.discard()
-    purge = node.copies.purge()
+    purge = node.copies.purge(unread_too=True)
     await _until(lambda: node.copies.purges_done >= purge)
 
 
-def erasing(node: Node, packed: bytes) -> Callable[[], bool]:
+def erasing(node: Node, packed: bytes, age_s: float = 0.0) -> Callable[[], bool]:
     """Take an erasure. The result says whether it is on the disk, and its text in none of the files."""
-    node.erasures.add(packed)
+    node.records.take(packed, {packed: age_s})
     written, purge = node.erasures.written, node.copies.purge()
     return lambda: node.erasures.synced >= written and node.copies.purges_done >= purge
 
@@ -40,7 +44,9 @@ class Eraser:
         node.erasures.listeners.append(self._count)
 
     async def erase(self, erasure: Erasure) -> Erased:
-        await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id)))
+        await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id), erasure.age_s))
+        if self._node.copies.unread:
+            raise UserError(UNREAD)
         recorded = self._node.records.agrees(packed[0])
         return Erased(dict(self._counts).get(packed, 0), recorded, self._node.resources.fleet.edition)
 

@@ -77,6 +77,11 @@ class ErasureStore(Records):
             self._busy, parts = True, from_part(parts, self._phase)[:PARTS_A_READ]
             self._store.read_erasures(parts, partial(self._date, parts), self._failed)
 
+    def take(self, packed: bytes, ages_s: dict[bytes, float]) -> None:
+        """Those erasures are at least so old. The store is given any that it lacks."""
+        self._erasures.note_ages(ages_s, self._clock.time())
+        self._erasures.add(packed)
+
     def agrees(self, part: int) -> bool:
         """At the last reading, the store had all of that part that this server has now."""
         return part not in self._erasures.differing(self._last_sums)
@@ -109,8 +114,7 @@ class ErasureStore(Records):
             self._compare(parts, stored, {})
 
     def _compare(self, parts: list[int], stored: StoredErasures, ages_s: dict[bytes, float]) -> None:
-        self._erasures.note_ages(ages_s, self._clock.time())
-        self._erasures.add(stored.packed)
+        self.take(stored.packed, ages_s)
         self._sums = sums = stored.sums or b""
         self._listed.update(each for part, each in enumerate(unpack(sums, SUM_BYTES)) if part in parts)
         self._write(writes(parts, stored, self._erasures.packed(parts)), self._clock.time() >= self._put_back_at)

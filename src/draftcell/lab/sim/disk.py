@@ -211,7 +211,9 @@ class Folder:
         self._queued.append(Write(cell, entries, compaction, done))
         self._start()
 
-    def sweep(self, older_than_s: float, done: Callback) -> None:
+    unread = False
+
+    def sweep(self, older_than_s: float, done: Callback, unread_s: float) -> None:
         self._process.call_at(self._process.time(), done)
 
     def _start(self) -> None:

@@ -87,13 +87,16 @@ class Worker:
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callback) -> None:
         self.parent.folder.compact(cell, entries, compaction, self._written(done))
 
-    def sweep(self, older_than_s: float, done: Callback) -> None:
-        self.parent.folder.sweep(older_than_s, self._written(done))
+    unread = False
+
+    def sweep(self, older_than_s: float, done: Callback, unread_s: float) -> None:
+        self.parent.folder.sweep(older_than_s, self._written(done), unread_s)
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
         self.parent.folder.save_erasures(packed, self._written(done))
+        ages_s = self.node.erasures.ages_s(packed, self.process.time())
         for other in self.parent.running():
-            other.port.down(partial(other.node.erasures.add, packed))
+            other.port.down(partial(other.node.records.take, packed, ages_s))
 
     def _written(self, done: Callback) -> Callback:
         def landed() -> None:

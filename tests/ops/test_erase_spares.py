@@ -1,0 +1,41 @@
+"""`erase` deletes only what it is meant to, on real servers."""
+
+import asyncio
+
+import pytest
+from real_fleet import contents, first_tokens, real_fleet
+
+from draftcell.cli.erase import erase
+from draftcell.protocol.phone import Request
+from draftcell.records.sqlite import SqliteStore
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.mark.parametrize("workers", [{}, {"a": 3}])
+def test_the_command_tells_servers_how_old_an_unfinished_erasure_is(tmp_path, monkeypatch, workers):
+    async def an_hour(store, erasure):
+        return 3600.0
+
+    def kept(erasure_id):
+        with pytest.raises(SystemExit, match="0"):
+            erase("rider", id=erasure_id, fleet=fleet.file, timeout_s=60)
+        return any(b"<later>" in data for data in contents(tmp_path / "a").values())
+
+    with real_fleet(tmp_path, workers=workers) as fleet:
+        asyncio.run(first_tokens(fleet, Request("<later>", 1, 20)))
+        with monkeypatch.context() as earlier_run:  # which reached only a store that the servers have yet to read
+            earlier_run.setattr(SqliteStore, "age_s", an_hour)
+            earlier_run.setattr("draftcell.cli.erase.writes", lambda *_: iter(()))
+            assert kept("0" * 16)
+        assert not kept(None)
+
+
+def test_a_file_that_cannot_be_read_fails_an_erasure_and_goes_only_with_the_whole_folder(tmp_path):
+    with real_fleet(tmp_path, names="abcd") as fleet:
+        (folder := tmp_path / "d" / "corrupt-unread").mkdir()
+        (kept := folder / "log").write_text("anybody's")
+        unfinished = fleet.run("erase", "rider", "--timeout-s", "1")
+        assert unfinished.returncode == 1 and "corrupt-unread" in unfinished.stderr and kept.exists()
+        assert fleet.run("drain", "d", "--erase").returncode == 0 and not kept.exists()
+        assert fleet.run("erase", "rider").returncode == 0
