@@ -7,10 +7,11 @@ import pytest
 from msgspec.structs import replace
 from real_fleet import real_fleet
 
+from draftcell.cli import connection
 from draftcell.cli.connection import Connection, Phones
-from draftcell.client import Client, ClientError, Request, api, find_station
+from draftcell.client import Client, Request, api, find_station
 from draftcell.lab.check.target import target_reply
-from draftcell.settings import CellSettings
+from draftcell.settings import CellSettings, load_fleet
 
 pytestmark = pytest.mark.cluster
 REQUEST = Request("Next train to Harrow?", 2, 60)
@@ -42,7 +43,6 @@ def test_a_client_finds_its_station_again(fleet, monkeypatch):
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=ClientError, reason="clients-keep-a-removed-cell.md")
 def test_a_client_whose_cell_is_gone_goes_to_its_stations_other_cell(fleet, monkeypatch):
     async def find_before_the_edit(*arguments, **options):
         station = await find_station(*arguments, **options)
@@ -71,3 +71,25 @@ def test_a_gateways_phones_find_each_station_again(fleet, source):
     present, phones.stations.servers = phones.stations.servers, {0: fleet.old, 7: fleet.old}
     asyncio.run(run())
     assert phones.stations.servers == present
+
+
+@pytest.mark.parametrize("source", ["url", "fleet file"])
+def test_a_gateway_whose_cell_is_gone_goes_to_its_stations_other_cell(fleet, monkeypatch, source):
+    async def find_before_the_edit(*arguments, **options):
+        station = await find_station(*arguments, **options)
+        station.cell = 1
+        return station
+
+    async def run():
+        async with phones.client() as first, phones.client(1) as second:
+            for client in first, second:
+                assert [token async for token in client.ask(REQUEST)] == target_reply(1, REQUEST)
+
+    with monkeypatch.context() as before:
+        settings = replace(load_fleet(fleet.file), cells=(CellSettings(id=1, home="b"),))
+        before.setattr(connection, "load_fleet", lambda file: settings)
+        before.setattr(connection, "find_station", find_before_the_edit)
+        by_url = source == "url"
+        phones = Phones(Connection(url=fleet.url), ["b"]) if by_url else Phones(Connection(fleet=fleet.file, cell=1))
+    asyncio.run(run())
+    assert (phones.stations.cell, phones.stations.names) == (7, {"b": 7} if by_url else {})

@@ -26,7 +26,7 @@ export class Phone {
   /** The calls of `prefixes` and `notice` that are waiting for a primary. */
   #waiting = [];
   #drafts;
-  /** Gives the cell's present servers. */
+  /** Gives the station's present `servers` and `cell`. */
   #locate;
   #locateAt = -Infinity;
 
@@ -213,7 +213,9 @@ export class Phone {
     this.#locateAt = Infinity;
     const links = this.#links;
     // If this fails too, the phone's own trouble is what the app is told.
-    links.relocate(await this.#locate().catch(() => []));
+    const found = await this.#locate().catch(() => null);
+    if (found?.cell === this.#hello.cell) links.relocate(found.servers);
+    else if (found && links === this.#links && !links.primary) this.move(found);
     this.#locateAt = performance.now() + LOCATE_AGAIN_MS;
   }
 

@@ -33,14 +33,22 @@ function fleet(t) {
       if (this.fault !== "silent") setTimeout(() => this.onopen?.());
     }
     send(bytes) {
-      const { type, station } = decode(bytes);
+      const { type, station, cell } = decode(bytes);
+      if (faults.removed && cell === 0) return this.onclose({ reason: "this server does not hold cell 0" });
       const reason = station === "nowhere" ? "denied: there is no such station" : this.fault;
       if (reason) return this.onclose({ reason });
       const status = { type: "Status", epoch: 1, serving: true, servers: [this.url], padding: 0 };
       if (type === "Hello") this.onmessage({ data: encode(status) });
       if (type !== "Find") return;
       const files = { "text.json": [Buffer.from(station).toString("hex"), 1] };
-      const found = { station, cell: 0, servers, model: station, tokenizer: station === "foreign" ? 2 : 1, files };
+      const found = {
+        station,
+        cell: faults.removed ? 1 : 0,
+        servers,
+        model: station,
+        tokenizer: station === "foreign" ? 2 : 1,
+        files,
+      };
       this.onmessage({ data: encode({ type: "Found", ...found, context_tokens: 0 }) });
     }
     close() {}
@@ -111,6 +119,14 @@ test("a client whose servers all have new addresses finds its station again", { 
   for (const url of servers.splice(0, 3, "ws://new")) faults[url] = "it is down";
   await client.prefixes();
   assert.equal(client.primary, "ws://new");
+});
+
+test("a client whose cell is removed goes to its station's other cell", { timeout: 20_000 }, async (t) => {
+  const { faults, rider } = fleet(t);
+  const client = await rider();
+  faults.removed = true;
+  await client.prefixes();
+  assert.equal(client.primary, "ws://a");
 });
 
 test("known servers are asked only for a station by name, since each has another as its own", async (t) => {

@@ -76,9 +76,9 @@ class Phones:
         self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
         self._staff_tokens: TokenFile | None = None
         self._published: Table | None = None
-        self._names: dict[int, str] = {}  # of the stations that were found by URL
+        self._names: dict[int, str] = {}  # of the cells' stations
         self._filed: set[int] = set()  # the cells whose servers the fleet file gave
-        self._finding: dict[int, asyncio.Task[None]] = {}
+        self._finding: dict[int, asyncio.Task[int]] = {}
         if options.url is None:
             self._read_stations(fleet, stations)
         elif options.server or options.cell:
@@ -96,6 +96,7 @@ class Phones:
         servers = {options.cell: LOCAL_SERVERS}
         if fleet is not None:
             servers = {cell.id: cell_urls(fleet, cell.id) for cell in fleet.cells}
+            self._names = {cell.id: cell.station_name for cell in fleet.cells}
         given = dict(map(_station, stations)) | ({options.cell: options.server} if options.server else {})
         self._filed = servers.keys() - given
         servers |= given
@@ -163,23 +164,31 @@ class Phones:
                         return Model(model.name, text, model.context_tokens, wording)
         return None
 
-    async def _locate(self, cell: int) -> Sequence[str]:
-        """An edit may have given the cell other addresses since the start. Phones that ask together share one look."""
+    async def _locate(self, cell: int) -> tuple[Sequence[str], int]:
+        """An edit may have given the cell other addresses, or removed it. Phones that ask together share one look."""
         if cell not in self._finding or self._finding[cell].done():
             self._finding[cell] = asyncio.create_task(self._find_again(cell))
-        await asyncio.shield(self._finding[cell])
-        return self.stations.servers[cell]
+        present = await asyncio.shield(self._finding[cell])
+        self.stations.renumber(cell, present)
+        return self.stations.servers[present], present
 
-    async def _find_again(self, cell: int) -> None:
+    async def _find_again(self, cell: int) -> int:
         with contextlib.suppress(ClientError, UserError):
             if (url := self._options.url) is not None:
                 token, patience_s = self._credential(0), self._options.patience_s
                 found = await find_station(url, self._names[cell], token, tls=self._tls, patience_s=patience_s)
-                self.stations.servers = {**self.stations.servers, cell: found.servers}
-            elif self._fleet_file is not None and cell in self._filed:
+                self.stations.servers = {**self.stations.servers, found.cell: found.servers}
+                self._names[found.cell] = found.name
+                return found.cell
+            if self._fleet_file is not None and cell in self._filed:
                 fleet = load_fleet(self._fleet_file)
+                alike = {each.id: each.station_name for each in fleet.cells if each.station_name == self._names[cell]}
+                self._filed |= alike.keys() - self.stations.servers
+                self._names |= alike
                 filed = {each.id: cell_urls(fleet, each.id) for each in fleet.cells if each.id in self._filed}
                 self.stations.servers = {**self.stations.servers, **filed}
+                return cell if cell in filed else min(alike, default=cell)
+        return cell
 
     def hire(self, count: int, token_file: Path | None) -> int:
         """How many staff phones there are. A cell takes any other token for a rider's, so none is let through."""

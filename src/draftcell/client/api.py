@@ -36,6 +36,7 @@ LOCATE_AGAIN_S = 5.0
 USUALLY_KEPT, NOTHING_KEPT = Kept(0, 900, ()), Kept(0, 0, ())
 
 Shared = TypeVar("Shared")
+Locate = Callable[[int], Awaitable[tuple[Sequence[str], int]]]
 
 
 class Update(Struct):
@@ -212,7 +213,7 @@ class Client:
     or any name if the cell has no secret, or a function (plain or async) that gives the current token before each dial.
     `text` is the tokenizer of the cell's model, which the cell then checks.
     A reply fails once the cell has shown no progress for `patience_s` of the time in which this process ran.
-    `locate` gives a cell's present servers, if it can. It is called when none of those that the phone knows answers.
+    `locate` gives a cell's present servers and number, or its successor's. It is called when no known server answers.
     """
 
     def __init__(
@@ -226,7 +227,7 @@ class Client:
         tls: ssl.SSLContext | None = None,
         patience_s: float = 30.0,
         network: Network | None = None,
-        locate: Callable[[int], Awaitable[Sequence[str]]] | None = None,
+        locate: Locate | None = None,
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
@@ -262,15 +263,20 @@ class Client:
         patience_s: float = 30.0,
     ) -> Self:
         """A client at that station. Unless given its own, it has the fleet's tokenizer and any published n-grams."""
-        find = partial(find_station, url, station, credential, tls=tls, patience_s=patience_s)
-        found = await find()
+        find = partial(find_station, url, tls=tls, patience_s=patience_s)
+        found = await find(station, credential)
         own_text, text = text, text or await found.text()
         if drafter is None and (table := await found.ngrams()) is not None:
             drafter = NgramDrafter(table, text)
 
-        async def locate(cell: int) -> Sequence[str]:
-            again = await find() if cell == found.cell else None
-            return again.servers if again and again.cell == cell else ()
+        cells = {found.cell}  # of that station, which the app may have left
+
+        async def locate(cell: int) -> tuple[Sequence[str], int]:
+            if cell not in cells:
+                return (), cell
+            again = await find(found.name, credential)
+            cells.add(again.cell)
+            return again.servers, again.cell
 
         phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s)
         client = phone(found.servers, credential, cell=found.cell, locate=locate)
@@ -370,13 +376,17 @@ class Client:
             self._answered.set()
 
     def _astray(self) -> None:
-        async def relocate(locate: Callable[[int], Awaitable[Sequence[str]]]) -> None:
+        async def relocate(locate: Locate, phone: Phone) -> None:
             with suppress(ClientError):  # the phone's own trouble is what the app is told
-                self._phone.links.relocate(await locate(self._phone.cell))
+                servers, cell = await locate(phone.cell)
+                if cell == phone.cell:
+                    phone.links.relocate(servers)
+                elif phone.links.primary is None:
+                    phone.move(servers, cell)
             await asyncio.sleep(LOCATE_AGAIN_S)
 
         if self._locate is not None and (self._locating is None or self._locating.done()):
-            self._locating = asyncio.create_task(relocate(self._locate))
+            self._locating = asyncio.create_task(relocate(self._locate, self._phone))
 
     def _stop_locating(self) -> None:
         if self._locating is not None:

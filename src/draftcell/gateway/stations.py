@@ -35,6 +35,14 @@ class Stations:
     def model(self) -> Model:
         return self.models[self.cell]
 
+    def renumber(self, old: int, new: int) -> None:
+        """That station has put the gateway in another of its cells."""
+        self.names = {name: new if cell == old else cell for name, cell in self.names.items()}
+        if old in self.models:
+            self.models.setdefault(new, self.models[old])
+        if self.cell == old:
+            self.cell = new
+
     async def follow(self, other: OtherModelError) -> Model:
         """Take the model that the cell now gives. Requests share one load, which outlasts a caller who hangs up."""
         wording, cell = other.wording, self.cell

@@ -63,7 +63,7 @@ class Client {
     const { servers, cell, tokenizer } = station;
     const { token: credential, WebSocket } = options;
     const decode = (tokens) => this.#text.decode(tokens);
-    const locate = async () => (await this.#find({ station: this.station, patienceMs: LOCATE_MS })).servers;
+    const locate = () => this.#find({ station: this.station, patienceMs: LOCATE_MS });
     this.#options = options;
     this.#station = this.#modelAt = station;
     this.#use(station, text);
