@@ -5,11 +5,12 @@ import time
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 from real_fleet import real_fleet, riders, until
 from tools import need
 
-from draftcell.settings import ModelSettings
+from draftcell.settings import CellSettings, ModelSettings
 
 pytestmark = pytest.mark.cluster
 LONG_NAME = "rider-0f8fad5b-d9cb-469f-a165-70867728950e"
@@ -149,3 +150,15 @@ def test_a_server_that_alone_refuses_the_token_locks_nobody_out(tmp_path, page):
         expect(page.locator("#roles td:nth-child(2)")).to_have_text(["primary", "standby", "standby*"])
         expect(page.locator("main")).to_be_visible()
         expect(page.locator("#sign-in")).to_be_visible()  # that server may be the one that is right
+
+
+def test_an_open_page_follows_its_cell_to_a_server_that_was_added_since(tmp_path, page):
+    with real_fleet(tmp_path) as fleet:
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#health")).to_contain_text("served by a")
+        servers = *fleet.settings.servers, fleet.new_server("d")
+        fleet.write(replace(fleet.settings, servers=servers, cells=(CellSettings(id=0, home="d"),)))
+        assert fleet.run("apply").returncode == 3
+        fleet.start("d")
+        fleet.settled("d")
+        expect(page.locator("#health")).to_contain_text("served by d")

@@ -235,6 +235,15 @@ $("pause").addEventListener("click", () => {
 });
 addEventListener("pagehide", () => sessionStorage.setItem("watch", JSON.stringify(watch.save())));
 if (sessionStorage.getItem("watch")) watch.restore(JSON.parse(sessionStorage.getItem("watch")));
+// The page may call only the servers of the time at which it was loaded.
+addEventListener("securitypolicyviolation", async ({ blockedURI }) => {
+  const answer = await fetch(location.pathname, { method: "HEAD" }).catch(() => null);
+  const policy = answer?.headers.get("Content-Security-Policy") ?? "";
+  const allowed = policy.split(/[ ;]/).some((source) => blockedURI.startsWith(`${source}/`));
+  if (!allowed || sessionStorage.getItem("policy") === policy) return;
+  sessionStorage.setItem("policy", policy);
+  location.reload();
+});
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   // Anything else could not go in a header.
