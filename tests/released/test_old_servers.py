@@ -183,3 +183,12 @@ def test_this_releases_apply_leaves_the_settings_of_an_old_fleet_readable_whethe
     refused.append(fleet.run("apply"))
     assert all(each.returncode == 2 and "finish the upgrade" in each.stderr for each in refused)
     assert "thief" in fleet.run_old("settings").stdout
+
+
+@pytest.mark.parametrize("old_python", ["8abbf692"], indirect=True)
+def test_a_program_that_was_not_upgraded_still_reads_the_settings_after_an_edit(fleet):
+    fleet.upgrade("abc")
+    fleet.settled("a")
+    fleet.write(replace(fleet.settings, revoked=("thief",)))
+    assert fleet.run("apply").returncode == 0
+    assert "thief" in fleet.run_old("settings").stdout

@@ -31,7 +31,7 @@ KEY_CHARS = 44
 
 class Sealed(msgspec.Struct):
     id: str = ""
-    copies: dict[str, str] = {}  # for each secret, of which a rotation has two: the body's key, or the whole edition
+    copies: dict[str, str] = {}  # for each secret, of which a rotation has two: the edition, or a large one's key
     body: str = ""
 
 
@@ -93,9 +93,10 @@ class Shelf:
         Copies under other secrets stay, or two servers would take turns, unless it is sealed `afresh` to retire one.
         """
         key, body = sealed_body(edition)
-        value = self._encode(Sealed(edition.id, {}, body), key)
-        if found.sealed.id == edition.id and not afresh and (found.key or not found.edition):
-            added = self._encode(found.sealed, found.key if found.edition == edition else pack(edition))
+        if len(value := self._encode(Sealed(edition.id), pack(edition))) > MOST_BYTES:
+            value = self._encode(Sealed(edition.id, {}, body), key)
+        if found.sealed.id == edition.id and not afresh:
+            added = self._encode(found.sealed, (found.edition == edition and found.key) or pack(edition))
             value = added if len(added) <= MOST_STORED_BYTES else value
         return await self._store.swap(EDITION, found.value, value)
 
