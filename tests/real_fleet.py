@@ -88,7 +88,7 @@ class RealFleet:
         command = [*DRAFTCELL, *map(str, arguments), "--fleet", file or self.file]
         return subprocess.run(command, capture_output=True, text=True, timeout=within_s)
 
-    def http(self, name, path, method="GET", audience="admin", headers=None):
+    def http(self, name, path, method="GET", audience="admin", headers=None, within_s=5):
         """The status code and the text."""
         headers = (self.credentials.headers(audience, "tester") if audience else {}) | (headers or {})
         url = self.settings.admin_url(self.settings.server(name)) + path
@@ -96,7 +96,7 @@ class RealFleet:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
         )
         try:
-            with opener.open(urllib.request.Request(url, headers=headers, method=method), timeout=5) as response:
+            with opener.open(urllib.request.Request(url, headers=headers, method=method), timeout=within_s) as response:
                 return response.status, response.read().decode()
         except urllib.error.HTTPError as error:
             with error:

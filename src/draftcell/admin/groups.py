@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
+from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import CellView, Overview
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import CellSettings, Fleet
@@ -65,12 +66,22 @@ def lacks_copy(fleet: Fleet, cell: CellSettings, view: CellView, willing: Collec
     return next((f"{name} does not hold cell {cell.id}" for name in behind), "")
 
 
+def leaving(status: ServerStatus) -> bool:
+    return status.draining or any(each.leaving for each in status.concerns)
+
+
+async def neighbours(admin: AdminClient, fleet: Fleet, name: str) -> Up:
+    """The others that may hold that server's cells."""
+    near = {other for names in map(fleet.candidates, fleet.cells) if name in names for other in names} - {name}
+    return answering(await admin.statuses(server for server in fleet.servers if server.name in near))
+
+
 def needed(fleet: Fleet, up: Up) -> dict[str, str]:
     """The servers that a cell could not do without, and why. It would call back one that was said to be safe."""
     stalled = {
         name for name, status in up.items() if any(each.cause in ("disk", "verifier") for each in status.concerns)
     }
-    willing, found = {name for name, status in up.items() if not status.draining} - stalled, {}
+    willing, found = {name for name, status in up.items() if not leaving(status)} - stalled, {}
     for cell in fleet.cells:
         for name in (candidates := fleet.candidates(cell)):
             if len(others := willing.intersection(candidates) - {name}) < 2:

@@ -4,8 +4,8 @@ import asyncio
 import sys
 import time
 
-from draftcell.admin.client import AdminClient, answering
-from draftcell.admin.groups import needed
+from draftcell.admin.client import AdminClient
+from draftcell.admin.groups import needed, neighbours
 from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
@@ -48,9 +48,7 @@ def drain(
 
 
 async def _needed(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> str:
-    near = {name for names in map(fleet.candidates, fleet.cells) if server.name in names for name in names}
-    answers = await admin.statuses(named_server(fleet, name) for name in near - {server.name})
-    return needed(fleet, answering(answers)).get(server.name, "")
+    return needed(fleet, await neighbours(admin, fleet, server.name)).get(server.name, "")
 
 
 async def _begin(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> str:

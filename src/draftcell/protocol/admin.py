@@ -31,6 +31,7 @@ class Concern(Struct, frozen=True):
     rank: int = 0
     undone: bool = False  # a reload should have put it right, so `draftcell reload` has not done its job
     unsaved: bool = False  # its settings are only in memory
+    leaving: bool = False  # it is about to drain, so no other drain may count on it
 
     def __post_init__(self) -> None:
         if self.cause in CAUSES:

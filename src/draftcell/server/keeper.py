@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from draftcell.admin.client import AdminClient
+from draftcell.admin.groups import leaving, needed, neighbours
 from draftcell.disk.files import write_durably
 from draftcell.editions.denials import denials_of
 from draftcell.editions.edition import Edition, FleetFile
@@ -43,6 +44,7 @@ class Keeper:
 
     def __init__(self, launch: Launch, signals: Signals) -> None:
         self.running = False
+        self._going = 0  # orders to restart that have only the other servers left to check
         self.draining: Callable[[], bool] = bool
         self.drained: Callable[[], bool] = bool
         self._launch, self._name, self._signals = launch, launch.name, signals
@@ -135,6 +137,8 @@ class Keeper:
         unsealed = self._edition.id and "the record store's settings await its new secrets" * self._copy.resealing
         for text in filter(None, (self._problem, self._copy.problem, self._spared, self._unkept, unsealed)):
             yield Concern("settings", text, undone=True, unsaved=text == self._unkept)
+        if (self._going or self._signals.again) and not self.draining():
+            yield Concern("settings", "it is about to restart", leaving=True)
         if pending := self._pending or "model" * self._outdated:
             yield Concern("settings", f"its new {pending} waits for `draftcell restart`")
 
@@ -152,7 +156,7 @@ class Keeper:
             await check_program()
             file = FleetFile(self._file.path)
             await check_start(self._config, file.fleet(self._to_run(file)))
-            self._signals.restart()
+            await self._restart_unless_needed()
             return ""
         if order == "check":
             return await self._check(decoded(body, Edition))
@@ -164,6 +168,21 @@ class Keeper:
             finally:
                 await self._keep()
         return later or self._postponed
+
+    async def _restart_unless_needed(self) -> None:
+        """A drain may have begun since the command looked. Each announces itself and then looks, so one gives way.
+
+        Silence alone stops nothing, since the command has judged that, and may reach admin ports that a server cannot.
+        """
+        fleet, self._going = self._file.fleet(self._edition), self._going + 1
+        try:
+            async with AdminClient(fleet, reader=self._config.security.credentials) as admin:
+                up = {} if self.draining() else await neighbours(admin, fleet, self._name)
+            if (others := [name for name in up if leaving(up[name])]) and (why := needed(fleet, up).get(self._name)):
+                raise UserError(f"{why}, and {others[0]} is draining")
+            self._signals.restart()
+        finally:
+            self._going -= 1
 
     def _to_run(self, file: FleetFile) -> Edition:
         return self._edition if self._edition.id else own_file.for_reload(file, self._edition)
