@@ -74,7 +74,8 @@ class Peer:
             self.closed("")
             self.task = asyncio.create_task(self.recite(message.ticket, getattr(message, "position", 0)))
         elif isinstance(message, wire.Enquire):
-            self.send(wire.Kept(message.serial, self.cell.retention_s, self.cell.erasures.get(self.phone, ())))
+            erasures = self.cell.erasures.get(self.phone, ())
+            self.send(wire.Kept(message.serial, self.cell.retention_s, erasures, f"the key after {erasures}".encode()))
         elif isinstance(message, wire.Leave):
             self.closed("")
 

@@ -120,3 +120,31 @@ async def test_a_gateway_that_reaches_no_server_keeps_text_for_the_last_retentio
         await asyncio.sleep(0)
     forgetting.cancel()
     assert held == [["first"]] * 3 and not kept.entries
+
+
+@pytest.mark.parametrize("erased", [False, True])
+@in_loop
+async def test_a_gateway_that_gets_no_answer_can_read_no_text_until_it_has_one(monkeypatch, erased):
+    monkeypatch.setattr(memory, "ENQUIRE_EVERY_S", 0.02)
+    monkeypatch.setattr(memory, "ANSWER_WITHIN_S", 0.05)
+    async with serving() as (cell, sdk):
+        first = await sdk.responses.create(**ASK)
+        gateway = next(each for each in gc.get_objects() if type(each) is Gateway and not each._pool._closed)
+        (client,) = gateway._pool._clients
+
+        def held(text):
+            return holders((gateway, vars(client)), text, cell.reply, beyond=outside_the_package)
+
+        assert held("the key")
+        with monkeypatch.context() as cut:
+            cut.setattr(client._phone, "told", lambda kept: None)
+            cut.setattr("draftcell.client.api.UNTOLD_S", 0)
+            async with asyncio.timeout(10):
+                while held("A private") or held("the key"):
+                    await asyncio.sleep(0.02)
+            cell.erasures["phone 0"] = (b"first",) * erased
+        if erased:
+            await assert_gone(sdk, first)
+        else:
+            await sdk.responses.create(model="hash", input="And then?", previous_response_id=first.id)
+            assert ASK["input"] in cell.requests[-1].text

@@ -19,7 +19,7 @@ async def test_an_erasure_stops_a_request_that_waits_in_the_queue():
         cell.stall_at = 2
         async with await sdk.responses.create(**ASK, stream=True):
             queued = asyncio.create_task(sdk.responses.create(**ASK, previous_response_id=first.id))
-            await cell.hears(wire.Enquire)
+            await cell.hears(wire.Enquire, 2)  # the first fetched the phone's key
             cell.erasures["phone 0"], cell.stall_at = (b"first",), None
         with pytest.raises(openai.BadRequestError, match="does not hold"):
             await queued

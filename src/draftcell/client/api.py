@@ -9,6 +9,7 @@ from functools import partial
 from typing import Self, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from draftcell.client.addresses import is_encrypted
 from draftcell.client.credential import Renewable, TokenSource
@@ -33,6 +34,7 @@ LOOK_EVERY_S = 0.01
 ENQUIRY_GAP_S = 0.02  # which keeps well within a link's rate of messages
 ENQUIRE_AGAIN_S = 1.0
 LOCATE_AGAIN_S = 5.0
+UNTOLD_S = 20.0  # with no answer to an enquiry, after which any text may have been erased
 USUALLY_KEPT, NOTHING_KEPT = Kept(0, 900, ()), Kept(0, 0, ())
 
 Shared = TypeVar("Shared")
@@ -248,7 +250,8 @@ class Client:
         self._locate = locate
         self._locating: asyncio.Task[None] | None = None
         self._kept, self._answered, self._enquiring = USUALLY_KEPT, asyncio.Event(), asyncio.Lock()
-        self._enquire_at = 0.0
+        self._enquire_at, self._told_at = 0.0, self._clock.time()
+        self._key: bytes | None = None
 
     @classmethod
     async def connect(
@@ -344,7 +347,8 @@ class Client:
     async def forget_erased(self) -> Kept:
         """Ask the cell what it still keeps of this phone's sessions, and drop the client's own copies of the rest.
 
-        The answer covers every erasure that ended before the call. A phone that is denied drops all of its text.
+        The answer covers every erasure that ended before the call. A phone that is denied, or has had no answer for
+        a while, drops all of its text.
         """
         first = self._phone.enquiries + 1
         try:
@@ -352,13 +356,23 @@ class Client:
                 while self._kept.serial < first:
                     await self._enquire()
         except DeniedError:
-            self._phone.forget(NOTHING_KEPT)
+            self._told_at = -math.inf
             raise
         finally:
-            self._phone.forget(self._kept)
+            if untold := self._clock.time() > self._told_at + UNTOLD_S:
+                self._key = None
+            self._phone.forget(NOTHING_KEPT if untold else self._kept)
             if self._phone.session is None:
                 self._reply = None
         return self._kept
+
+    @property
+    def has_key(self) -> bool:
+        return self._key is not None
+
+    def key_for(self, erasures: tuple[bytes, ...]) -> bytes | None:
+        """To seal the text of replies that came after just those. `forget_erased` fetches it, and drops it."""
+        return self._key if {*erasures} == {*self._kept.erasures} else None
 
     async def _enquire(self) -> None:
         await asyncio.sleep(max(self._enquire_at - self._clock.time(), 0))
@@ -372,7 +386,7 @@ class Client:
 
     def _told(self, kept: Kept) -> None:
         if kept.serial > self._kept.serial:
-            self._kept = kept
+            self._kept, self._key, self._told_at = replace(kept, key=b""), kept.key, self._clock.time()
             self._answered.set()
 
     def _astray(self) -> None:

@@ -29,7 +29,7 @@ from draftcell.gateway.metrics import OK, Call, Metrics
 from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
 from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
-from draftcell.gateway.responses.memory import Conversation, Memory
+from draftcell.gateway.responses.memory import Conversation, Memory, SealedError
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text
@@ -239,8 +239,8 @@ class Gateway:
 
     def _read(
         self, http: web.Request, kind: Kind, data: bytes, models: list[Model], shared: Shared | None
-    ) -> Asked | Callable[[], Awaitable[Shared]]:
-        """It can take seconds, so it must not run on the loop. If it needs shared texts, it says how to get them."""
+    ) -> Asked | Callable[[], Awaitable[Shared | None]]:
+        """It can take seconds, so it must not run on the loop. If it needs the cell, it says what to await first."""
         shape: Callable[[Source], Answer] = Completion
         usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory, self._access.circle(http, ""))
         try:
@@ -251,7 +251,7 @@ class Gateway:
             if shared is None and (body.prefix or body.notice):
                 return partial(self._tiers[body.tier].run, "", partial(_shared, with_notice=body.notice))
             if isinstance(body, ResponseBody):
-                history = body.history(conversation)
+                history, conversation.stored = body.history(conversation), bool(body.store)
                 shape, usual = partial(Response, body, history, conversation), RESPONSE_TOKENS
                 body, names = body.chat(history), CHAT_NAMES
             body.begin_with(shared or Shared())
@@ -265,6 +265,8 @@ class Gateway:
             raise bad_field(None, str(error)) from error
         except ApiError as error:
             raise error.renamed(names) from None
+        except SealedError:
+            return partial(_unseal, conversation, shared)
         if most is not None and prompt_tokens >= most:
             raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         request = replace(request, stop=()) if body.structured() else request
@@ -304,7 +306,7 @@ class Gateway:
                 raise from_client(error, body.grammar_field()).renamed(names) from None
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
-            conversation.origins.add((client, call.reply.erasures))
+            await conversation.admitted(client, call.reply.erasures)
             controls = model.text.controls.values()
             answer = shape(Source(call.reply, body, model.name, prompt_tokens, controls, call.began))
             try:
@@ -314,6 +316,11 @@ class Gateway:
                 return response
             finally:
                 answer.keep()
+
+
+async def _unseal(conversation: Conversation, shared: Shared | None) -> Shared | None:
+    await conversation.confirm(conversation.phones)
+    return shared
 
 
 async def _shared(client: Client, with_notice: bool = True) -> Shared:

@@ -383,6 +383,7 @@ class Kept(Message, tag=26):
     serial: int
     retention_s: int
     erasures: tuple[bytes, ...]  # the id of each erasure of this phone
+    key: bytes = b""  # to seal those copies with. No server gives it again after another erasure.
 
     def spares(self, named: tuple[bytes, ...], age_s: float) -> bool:
         return age_s < self.retention_s and set(self.erasures).issubset(named)
@@ -464,6 +465,11 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
     decoding = () if request.decoding is None else (request.decoding,)
     circle = () if request.circle is None else (request.circle.secret,)
     return hashlib.sha256(encode(fields + request.prefix + switched + decoding + circle)).digest()[:SESSION_ID_BYTES]
+
+
+def sealing_key(fleet: str, phone: str, erasures: tuple[bytes, ...]) -> bytes:
+    """For `Kept`. The fleet's id is random, the same at every server, and shown to no phone."""
+    return hashlib.sha256(encode((fleet, phone, sorted(erasures)))).digest()[:16]
 
 
 def handed_ticket(ticket: int, session: bytes) -> int:

@@ -2,16 +2,22 @@
 
 No server can reach a gateway, so the gateway asks. Each entry notes the phones whose sessions had any of its text. It
 is used only once the cell has said, for each of them, that no erasure has come since and that it is not too old.
+
+A gateway that gets no answer can neither keep the text nor drop it. So entries are sealed under their phones' keys,
+which a phone drops when it has no answer, and which the cell gives again only if there has been no erasure.
 """
 
 import asyncio
+import os
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from hashlib import sha256
 from typing import NamedTuple
 
 import msgspec
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from draftcell.client import Client, ClientError, DeniedError
 from draftcell.client.api import NOTHING_KEPT
@@ -21,12 +27,18 @@ from draftcell.protocol.phone import REVOKED, Kept
 
 KEPT_S = 900.0  # or less, if the cell keeps a reply for less
 ENQUIRE_EVERY_S = 10.0
+ANSWER_WITHIN_S = 10.0
+NONCE_BYTES = 12
 MOST_BYTES = 64 << 20
 ENTRY_BYTES = 600  # for a key and its notes
 
 Origin = tuple[Client, tuple[bytes, ...]]  # a phone, and the erasures of it that came before its session
 
 _turns = msgspec.json.Decoder(list[Turn])
+
+
+class SealedError(Exception):
+    """A phone lacks its key. Recall again after `confirm`."""
 
 
 class Entry(NamedTuple):
@@ -60,8 +72,9 @@ class Memory:
             await asyncio.sleep(ENQUIRE_EVERY_S)
             phones = {phone for entry in self.entries.values() for phone, _ in entry.origins}.union(holding_text())
             answers = {phone: kept for phone, kept in answers.items() if phone in phones and kept != NOTHING_KEPT}
-            with suppress(ClientError):
-                await _enquire(phones, answers)
+            with suppress(ClientError, TimeoutError):
+                async with asyncio.timeout(ANSWER_WITHIN_S):
+                    await _enquire(phones, answers)
             for key in [key for key, entry in self.entries.items() if not entry.lives(answers)]:
                 self._forget(key)
 
@@ -75,25 +88,43 @@ class Conversation:
     def __init__(self, memory: Memory, caller: bytes) -> None:
         """An id means nothing to any other `caller`."""
         self._caller = caller.hex()
-        self.origins: set[Origin] = set()
+        self.stored = False  # its response is to be kept
+        self._keys: dict[Origin, bytes | None] = {}
         self._memory = memory
         self._recalled: dict[tuple[str, str], Entry] = {}
         self._answers: dict[Client, Kept] = {}
 
     @property
     def phones(self) -> set[Client]:
-        return {phone for phone, _ in self.origins}
+        return {phone for phone, _ in self._keys}
 
     def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
         """With their size in bytes. They may go nowhere before `confirm` has returned."""
         if (entry := self._memory.entries.get(self._caller + key)) is None:
             raise _not_held(key, field)
         self._recalled[key, field] = entry
-        self.origins |= entry.origins
-        return _turns.decode(entry.data), len(entry.data)
+        if (cipher := self._cipher(entry.origins)) is None:
+            raise SealedError
+        data = cipher.decrypt(entry.data[:NONCE_BYTES], entry.data[NONCE_BYTES:], None)
+        return _turns.decode(data), len(data)
+
+    def _cipher(self, origins: Iterable[Origin]) -> AESGCM | None:
+        """The request keeps each key that it has once had, since it has the text anyway."""
+        keys = {origin: origin[0].key_for(origin[1]) for origin in origins}
+        keys |= {origin: key for origin in keys if (key := self._keys.get(origin)) is not None}
+        self._keys |= keys
+        held = sorted(key for key in keys.values() if key is not None)
+        return AESGCM(sha256(b"".join(held)).digest()) if len(held) == len(keys) else None
+
+    async def admitted(self, phone: Client, erasures: tuple[bytes, ...]) -> None:
+        if self.stored and self._cipher([(phone, erasures)]) is None:
+            await phone.forget_erased()
+            self._cipher([(phone, erasures)])
 
     async def confirm_for(self, phone: Client) -> tuple[bytes, ...] | None:
         """Call once that phone is about to ask. The cell checks for it, given these erasures in the request."""
+        if self.stored and not phone.has_key:  # now, so that a reply that breaks off can be kept
+            await phone.forget_erased()
         await self.confirm(self.phones - {phone})
         return self._answers.get(phone, NOTHING_KEPT).erasures if self._recalled else None
 
@@ -104,12 +135,15 @@ class Conversation:
         except ClientError as error:
             raise from_client(error) from error
         for asked, entry in self._recalled.items():
-            if not entry.lives(self._answers):
+            if not entry.lives(self._answers) or self._cipher(entry.origins) is None:
                 raise _not_held(*asked)
 
     def keep(self, key: str, turns: list[Turn]) -> None:
-        entry = Entry(msgspec.json.encode(turns), time.monotonic(), frozenset(self.origins))
-        self._memory.keep(self._caller + key, entry)
+        """A key is lacking only if the rider was erased as the reply began."""
+        origins, nonce = frozenset(self._keys), os.urandom(NONCE_BYTES)
+        if (cipher := self._cipher(origins)) is not None:
+            sealed = nonce + cipher.encrypt(nonce, msgspec.json.encode(turns), None)
+            self._memory.keep(self._caller + key, Entry(sealed, time.monotonic(), origins))
 
 
 async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
