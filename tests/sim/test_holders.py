@@ -3,11 +3,13 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
+from sim.test_differing import resume
 from sim.test_doubt import reaches_the_mark
 from sim.test_former_candidates import at_home, awaited, with_a_reply
 from simulated import LONG, Probe, doubts, flowing, running, stored
 
 from draftcell.lab.sim.disk import CANDIDATES
+from draftcell.protocol import phone as wire
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.holders import holders
 
@@ -111,14 +113,42 @@ def test_a_server_that_every_list_has_forgotten_offers_its_copy():
     reaches_the_mark(sim, probe)
 
 
-@pytest.mark.xfail(strict=True, reason="former-candidate-that-nobody-remembers.md")
-def test_until_then_the_cell_is_in_doubt_of_it():
-    sim, _, restore = with_a_reply_at_a_passing_home()
-    sim.faults.inject("kill", sim.machines["s0"])
+def keeps_asking(sim, probe, for_s):
+    for _ in range(2 * for_s):
+        probe.send(wire.Alive())
+        sim.run_for(0.5)
+    return [error.code for error in probe.all(wire.Error)]
+
+
+def test_until_then_a_phone_that_has_its_text_waits_even_after_a_failover():
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    shown = {at: token for ack in probe.all(wire.Ack) for at, token in enumerate(ack.tokens, ack.position)}
+    repair = sim.faults.inject("kill", sim.machines["s0"])
     restore()
     sim.watch.forget_epochs([sim.machines["s0"]])
     sim.run_for(6)
-    assert sim.record(0).unmerged == ("s0",)
+    assert not keeps_asking(sim, resume(sim, list(shown.values())), 3)
+    start = sim.faults.inject("kill", sim.primary())
+    sim.run_for(3)
+    again = resume(sim, list(shown.values()))
+    assert not keeps_asking(sim, again, 3)
+    assert again.all(wire.Wait) and not again.tokens()
+    repair()
+    assert not keeps_asking(sim, again, 4)
+    again.link.close()
+    start()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("dead", [(), ("s19",)])
+def test_a_session_is_unknown_once_every_server_has_answered_or_any_copy_would_have_expired(dead):
+    sim = running(1, servers=20, retention_s=15, for_s=1)
+    for name in dead:
+        sim.faults.inject("kill", sim.machines[name])
+    probe = resume(sim, [1, 2, 3])
+    if dead:
+        assert not keeps_asking(sim, probe, 5) and flowing(sim, 1)
+    assert keeps_asking(sim, probe, 13 if dead else 2) == ["unknown_session"]
 
 
 @pytest.mark.parametrize("lists_survive", [False, True])

@@ -63,9 +63,12 @@ class Departures:
         notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's
         sure = notice or primary.doubt.allows(fetch.phone, request, session)
         term = self._context.cell, primary.epoch, primary.doubt.name
+        shown_here = not notice and (fetch.after is None or fetch.position > fetch.after.length)
         if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
             answer.doubted = term
             primary.doubt.hold(fetch.phone, request, now)
+        elif shown_here and primary.outsiders.may_have_more(fetch.phone, fetch.position, session):
+            answer.doubted = term
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)

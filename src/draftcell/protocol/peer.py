@@ -413,6 +413,7 @@ class Witness(Message):
     waits: Waits = {}
     dismisses: bool = False  # it is the primary, and no swap of its own can name the asker before that confirms a write
     damaged: bool = False  # its copy was whole until a write was torn, or a file was spoilt
+    holds: bool = False  # any session
     spoilt: bool = False  # it has lost writes that were synced
 
 

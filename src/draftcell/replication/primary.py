@@ -25,6 +25,7 @@ from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.inheritance import Inheritance
 from draftcell.replication.membership import Membership
 from draftcell.replication.notice import NoticeRank
+from draftcell.replication.outsiders import Outsiders
 from draftcell.replication.site import Site
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
@@ -77,6 +78,7 @@ class Primary:
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self.ageing = Ageing(context, self)
         self.doubt = Doubt(context, self, record)
+        self.outsiders = Outsiders(context, self, claim.without)
         self.notice = NoticeRank(self.table, self.membership, self.doubt)
         self.site = Site(context, self)
         self.released = 0  # the last write that was
@@ -270,7 +272,7 @@ class Primary:
         return self.census.awaited if self._inheritance.complete and self._blocked_at(since) is not None else []
 
     def witnessed(self, sender: Member, witness: peer.Witness) -> None:
-        if not self.outdone(sender, witness.known, witness.lines):
+        if not (self.outsiders.witnessed(sender.name, witness) or self.outdone(sender, witness.known, witness.lines)):
             now = self._context.clock.time()
             self.census.answered(sender, witness.poll)
             self.doubt.witnessed(sender.name, witness, now, self._inheritance.complete)

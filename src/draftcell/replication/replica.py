@@ -187,7 +187,7 @@ class Replica:
         known = newest_of(self.record, context.rival)
         damaged = bool(copy.in_step_epoch) and not copy.whole
         witness = Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings, damaged=damaged)
-        witness.spoilt = copy.spoilt
+        witness.spoilt, witness.holds = copy.spoilt, bool(copy.table)
         return witness
 
     def _won(self, claim: Claim) -> None:

@@ -1,0 +1,65 @@
+"""The servers that no record names, but which may hold text that a phone was shown.
+
+If the store and every candidate were restored, a recovery can have forgotten a server that held the cell meanwhile.
+No disk in reach shows that. The only sign is a phone that resumes text which the cell lacks. So that phone alone waits,
+until every other server has said that it has no copy, or has offered it and been merged (`holders`).
+Once the line has been served for the whole retention, any such text has expired.
+"""
+
+from math import inf
+from typing import TYPE_CHECKING
+
+from draftcell.protocol.peer import PreVote, Witness
+from draftcell.replication.context import Context
+from draftcell.replication.timing import ANSWER_S
+from draftcell.sessions.lines import second_of
+from draftcell.sessions.session import Session
+
+if TYPE_CHECKING:
+    from draftcell.replication.primary import Primary
+
+ASKED_AT_ONCE = 8  # since each costs a handshake
+
+
+class Outsiders:
+    """Owns which of them one primary has heard. None is asked until a phone needs that."""
+
+    def __init__(self, context: Context, primary: "Primary", given_up: frozenset[str]) -> None:
+        self._context = context
+        self._primary = primary
+        self._settled = {context.me.name, *given_up}
+        self._asked_at: dict[str, float] = {}
+
+    def may_have_more(self, phone: str, position: int, copy: Session | None) -> bool:
+        """Than that copy, of a reply that the phone has up to there. An erasure explains any lack of its rider's."""
+        if (copy and (copy.left or position <= len(copy.tokens))) or self._primary.table.erasures.named(phone):
+            return False
+        self._ask()
+        return bool(self._unheard())
+
+    def witnessed(self, name: str, witness: Witness) -> bool:
+        """True if that answers a question from here."""
+        if witness.poll or name not in self._asked_at or name in self._named():
+            return False
+        if not witness.holds:
+            self._settled.add(name)
+            self._ask()
+        return True
+
+    def _named(self) -> set[str]:
+        """A census has merged each of these, or the cell is in doubt of it."""
+        record = self._primary.membership.record
+        return {*record.holders, *record.all_candidates, *self._primary.doubt.missing, *self._context.candidates}
+
+    def _unheard(self) -> list[str]:
+        if second_of(self._primary.table.clock) > self._primary.retention_s:
+            return []
+        known = self._settled | self._named()
+        return [name for name in self._context.servers() if name not in known]
+
+    def _ask(self) -> None:
+        context, now = self._context, self._context.clock.time()
+        for name in self._unheard()[:ASKED_AT_ONCE]:
+            if now >= self._asked_at.get(name, -inf) + ANSWER_S:
+                self._asked_at[name] = now
+                context.send(name, PreVote(context.cell, 0, founding=True))
