@@ -34,6 +34,8 @@
     service_group: draftcell
     opt: "{{ root }}/opt/draftcell"
     etc: "{{ root }}/etc/draftcell"
+    # A process that crashes before an upgrade's restart must come back as it was, so each release has its own folder.
+    release: "{{ opt }}/releases/{{ hostvars.localhost.version.stdout }}"
     wheel: "draftcell-{{ hostvars.localhost.version.stdout }}-py3-none-any.whl"
   tasks:
     - name: Add the user
@@ -51,21 +53,35 @@
         - name: Copy the package and its pinned versions
           ansible.builtin.copy:
             src: "{{ playbook_dir }}/../{{ item }}"
-            dest: "{{ opt }}/"
+            dest: "{{ release }}/"
             mode: "0644"
             directory_mode: "0755"
           loop: ["dist/{{ wheel }}", constraints.txt]
           register: package
+        - name: Begin with the packages of the release in use, among which may be plug-ins
+          ansible.builtin.shell:
+            chdir: "{{ release }}"
+            creates: "{{ release }}/begun"
+            cmd: >-
+              umask 022 && python3 -m venv . && used=$(dirname "$(realpath -m ../../bin/draftcell)")/../lib
+              && { test ! -d "$used" || cp -a "$used/." lib; } && touch begun
         # Ansible's own module for pip needs a library that a fresh server may lack.
         - name: Install them, also over another build of the same version
           ansible.builtin.shell:
-            chdir: "{{ opt }}"
+            chdir: "{{ release }}"
             cmd: >-
-              umask 022 && { test -x bin/pip || python3 -m venv .; }
-              {% if package is changed %} && bin/pip install --force-reinstall --no-deps {{ wheel }} {% endif %}
+              umask 022 && { {% if package is not changed %} test -x bin/draftcell || {% endif %}
+              bin/pip install --force-reinstall --no-deps {{ wheel }}; }
               && bin/pip install -c constraints.txt {{ (wheel ~ '[' ~ extras ~ ']') | quote }}
           register: pip
           changed_when: "'Successfully installed' in pip.stdout"
+        - name: Name it as the next program, and as the one in use if there is none
+          ansible.builtin.shell:
+            chdir: "{{ opt }}"
+            cmd: >-
+              umask 022 && mkdir -p bin && ln -sf {{ release | quote }}/bin/draftcell next
+              && { test -e bin/draftcell || ln -Pf next bin/draftcell; }
+          changed_when: false
 
     - name: Make the folders
       ansible.builtin.file:

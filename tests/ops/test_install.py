@@ -1,6 +1,7 @@
-"""The playbook sets up servers in local folders. Its user, its pip and its systemd are left out."""
+"""The playbook sets up servers in local folders. Its user and its systemd are left out."""
 
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ import sys
 from contextlib import closing
 from grp import getgrgid
 from pathlib import Path
+from zipfile import ZipFile
 
 import pytest
 from msgspec.structs import replace
@@ -15,20 +17,23 @@ from real_fleet import RealFleet, until
 
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports
-from draftcell.settings import CellSettings, Fleet, RecordSettings, TlsSettings, load_fleet, save_fleet
+from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings, TlsSettings, load_fleet, save_fleet
 
 pytestmark = pytest.mark.cluster
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
+OPT = "/opt/draftcell"
 
 
-def play(folder):
-    env = {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}", "ANSIBLE_HOME": str(folder / "ansible")}
+def play(folder, playbook=DEPLOY / "install.yml", options=("--skip-tags", "system,program")):
+    env = {
+        "PATH": f"{folder}/bin:{Path(sys.executable).parent}:{os.environ['PATH']}",
+        "ANSIBLE_HOME": str(folder / "ansible"),
+    }
     env |= {"DRAFTCELL_FLEET": str(folder / "fleet.toml"), "LC_ALL": "C.UTF-8", "ANSIBLE_PIPELINING": "1"}
     given = {"root": f"{folder}/machines/{{{{inventory_hostname}}}}", "service_group": getgrgid(os.getgid()).gr_name}
     given |= {"ansible_become": False, "ansible_connection": "local", "ansible_python_interpreter": sys.executable}
-    command = [sys.executable, "-m", "ansible", "playbook", "-i", DEPLOY / "inventory.py", DEPLOY / "install.yml"]
-    command += ["--skip-tags", "system,program"]
+    command = [sys.executable, "-m", "ansible", "playbook", "-i", DEPLOY / "inventory.py", playbook, *options]
     command += [f"-e{key}={shlex.quote(str(value))}" for key, value in given.items()]
     return subprocess.run(command, env=os.environ | env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
@@ -64,3 +69,48 @@ def test_one_command_sets_up_every_server_and_later_brings_each_a_new_file(tmp_p
             fleet.file, replace(settings, edition=load_fleet(fleet.file).edition, publish={"ngrams": "ngrams.bin"})
         )
         assert "2 of 2 servers have edition 2-" in play(tmp_path).stdout
+
+
+def toy_release(folder, version):
+    """A package whose program prints its version and its plug-ins. The desk's program is of that version too."""
+    with ZipFile(wheel := folder / f"dist/draftcell-{version}-py3-none-any.whl", "w") as package:
+        plug_ins = "(each.name for each in pkgutil.iter_modules() if each.name == 'my_engine')"
+        package.writestr("toy.py", f"import pkgutil\ndef main(): print('{version}', *{plug_ins})")
+        for name, text in {
+            "METADATA": f"Metadata-Version: 2.1\nName: draftcell\nVersion: {version}\n",
+            "WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n",
+            "entry_points.txt": "[console_scripts]\ndraftcell = toy:main\n",
+            "RECORD": "toy.py,,\n",
+        }.items():
+            package.writestr(f"draftcell-{version}.dist-info/{name}", text)
+    (folder / "bin/draftcell").write_text(f"#!/bin/sh\necho {version}")
+    (folder / "bin/draftcell").chmod(0o755)
+    return wheel
+
+
+@pytest.mark.parametrize("first", ["by this playbook", "as by that of 0.5.0"])
+def test_a_server_starts_on_its_old_release_until_the_manuals_last_step_and_keeps_its_plug_ins(tmp_path, first):
+    def install():
+        options = "--tags", "program", "--start-at-task", "Ask for its version", "--limit", "a,localhost"
+        assert (done := play(tmp_path, playbook, options)).returncode == 0, done.stdout + done.stderr
+
+    def shell(line):
+        return subprocess.check_output(line.replace(OPT, f"{tmp_path}/machines/a{OPT}"), shell=True, text=True)
+
+    for name in "bin", "deploy", "dist":
+        (tmp_path / name).mkdir()
+    (tmp_path / "constraints.txt").touch()
+    playbook = shutil.copy(DEPLOY / "install.yml", tmp_path / "deploy")
+    servers = tuple(ServerSettings(name=name, host=f"127.0.0.{number}") for number, name in enumerate("ab", 1))
+    save_fleet(tmp_path / "fleet.toml", Fleet(servers=servers, cells=(CellSettings(id=0, home="a"),)))
+    wheel = toy_release(tmp_path, "1.0")
+    if first == "by this playbook":
+        install()
+    else:
+        shell(f"{sys.executable} -m venv /opt/draftcell && /opt/draftcell/bin/pip install {wheel}")
+    next(tmp_path.glob("machines/**/toy.py")).with_name("my_engine.py").touch()
+    toy_release(tmp_path, "2.0")
+    install()
+    assert shell("/opt/draftcell/bin/draftcell") == "1.0 my_engine\n"
+    (step,) = re.findall(r'-a "(.*) && systemctl kill', (DEPLOY.parent / "docs/operations.md").read_text())
+    assert shell(f"{step} && {step} && /opt/draftcell/bin/draftcell") == "2.0 my_engine\n"
