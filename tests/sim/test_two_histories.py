@@ -3,13 +3,14 @@
 import pytest
 from planted import BUGS, planted
 from sim.test_forgotten_epoch import set_dates
-from sim.test_scripted_histories import History
+from sim.test_scripted_histories import RETENTION_S, SESSION, History
 from sim.test_site_disk import SITE, cut, leaders, sited
 from simulated import flowing, running
 
 from draftcell.lab.sim.world import ViolationError
 from draftcell.replication import claims
 from draftcell.replication.primary import Primary
+from draftcell.sessions.erasures import owner
 
 UNSEEN = pytest.mark.xfail(strict=True, raises=(AssertionError, ViolationError), reason="two-primaries-unseen.md")
 
@@ -66,11 +67,8 @@ def test_a_side_that_slept_through_a_takeover_and_a_restore_does_not_serve():
     assert leaders(sim) == ["s2"]
 
 
-@pytest.mark.parametrize(
-    "wrong_dates",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="wavering-engine-under-wrong-dates.md"))],
-)
-def test_a_forgotten_copy_of_another_text_does_not_replace_the_one_that_was_shown_last(wrong_dates):
+def with_two_texts(wrong_dates):
+    """Returns the history, and the text that was shown before the restore."""
     history = History(servers=3)
     sim, records = history.sim, dict(history.sim.store.values)
     set_dates(sim, wrong_dates)
@@ -83,8 +81,37 @@ def test_a_forgotten_copy_of_another_text_does_not_replace_the_one_that_was_show
     history.recover(without="s2", folders={"s0": {}, "s1": {}})
     history.ask_again(2)
     assert first[: len(history.text)] != history.text[: len(first)]
+    return history, first
+
+
+def test_a_forgotten_copy_of_another_text_does_not_replace_the_one_that_was_shown_last():
+    history, _ = with_two_texts(wrong_dates=False)
     history.recover()
     history.assert_kept()
+
+
+@pytest.mark.parametrize("leader", ["s0", "s2"])
+@pytest.mark.parametrize("wrong_dates", [False, True])
+def test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has(wrong_dates, leader):
+    history, first = with_two_texts(wrong_dates)
+    history.sim.watch.excuse(SESSION)  # it knows one length for each session, and both texts were shown
+    history.recover(leader)
+    history.recover("s1", folders={"s0": {}, "s2": {}})
+    for text in (history.text, first, history.text):
+        history.sim.watch.excuse(SESSION)
+        history.text, shown = text, len(text)
+        assert history.ask(1) == [] and len(text) > shown
+        history.assert_kept()
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_the_text_that_lost_is_erased_and_expires_as_any_other(erased):
+    history, _ = with_two_texts(wrong_dates=False)
+    history.recover()
+    tables = [machine.node.copies[0].table for machine in history.sim.machines.values()]
+    assert [len(table.owned_by({owner("probe")})) for table in tables] == [2, 2, 2]
+    history.erase(1, *history.sim.machines) if erased else history.sim.run_for(RETENTION_S + 5)
+    assert not any(table.owned_by({owner("probe")}) for table in tables)
 
 
 @pytest.mark.parametrize("after_s", [0.0, 0.004, 0.008, 0.015, 0.03, 0.06])

@@ -215,7 +215,7 @@ class Cell:
 
     def stored(self, sessions: list[Session]) -> list[StoredSession]:
         whole = self.service.primary.doubt.whole if self.service else lambda session: False
-        riders = (session for session in sessions if session.head.phone != peer.OPERATOR)
+        riders = (session for session in sessions if session.head.phone != peer.OPERATOR and not session.lost_a_merge)
         return [StoredSession(session.id.hex(), session.tokens.tolist(), whole(session)) for session in riders]
 
     # From the other servers.

@@ -58,6 +58,7 @@ class Departures:
         """The rider is asking for the session, so its copy here is kept, whatever the answer."""
         primary, session = service.primary, service.primary.table.owned(fetch.phone, fetch.session)
         request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash, vouch=fetch.vouch)
+        primary.reinstate(fetch.phone, request)
         answer = Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
         found = fate(primary, fetch.phone, request, fetch.after) if fetch.after else Fate.TAKEN
         notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's

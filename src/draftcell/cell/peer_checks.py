@@ -14,7 +14,7 @@ from draftcell.sessions.session import TOKEN_BYTES
 def sound(message: peer.PeerMessage) -> peer.PeerMessage:
     """Raises `ValueError`, or msgspec's `DecodeError`, if no sound server could have sent it."""
     if isinstance(message, (peer.Write, peer.Fill, peer.Filled)):
-        for piece in message.pieces:
+        for piece in message.pieces + message.losers if isinstance(message, peer.Filled) else message.pieces:
             _check_text(piece, piece.head.request if piece.head else None)
     elif isinstance(message, Borrow):
         for loan in message.loans:
@@ -39,7 +39,8 @@ def sound(message: peer.PeerMessage) -> peer.PeerMessage:
 
 def _check_text(text: peer.Piece | Excerpt, request: Request | None) -> None:
     tokens, odd_bytes = divmod(len(text.tokens), TOKEN_BYTES)
-    if odd_bytes or text.start + tokens > MAX_REPLY_TOKENS or len(text.session) != SESSION_ID_BYTES:
+    longest_id = SESSION_ID_BYTES + isinstance(text, peer.Piece)  # see `sessions.other_texts`
+    if odd_bytes or text.start + tokens > MAX_REPLY_TOKENS or not SESSION_ID_BYTES <= len(text.session) <= longest_id:
         raise ValueError("a session's id or its tokens have an impossible length")
     # The other limits on a request are not applied: one that was saved under laxer limits must still be copied.
     if request is not None and not 0 < request.max_tokens <= MAX_REPLY_TOKENS:

@@ -311,6 +311,7 @@ class Filled(Step):
     pieces: list[Piece]
     yielded: list[bytes] = []  # sessions of which it held another text, and has given that up
     kept: list[bytes] = []  # and those whose text there has won, so that the primary must fetch it
+    losers: list[Piece] = []  # the texts that it gave up (`sessions.other_texts`)
 
 
 class Write(Step):

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, Version, encode
 from draftcell.replication.timing import LIVE_S
-from draftcell.sessions import lines
+from draftcell.sessions import lines, other_texts
 from draftcell.sessions.session import Session, version_of
 from draftcell.sessions.table import Table
 
@@ -109,7 +109,7 @@ class CatchUp:
 
     def take(self, filled: Filled, table: Table) -> Adopted:
         """Merge the answer to a Fill. A session on which the two copies cannot yet agree is mended again."""
-        adopted = Adopted([], [])
+        adopted, losers = Adopted([], []), list(filled.losers)
         for session_id in filled.yielded:
             self._differed(session_id, "this server's text is kept")
         self._unjoined.update(filled.kept)
@@ -118,6 +118,7 @@ class CatchUp:
             theirs, ours = version_of(piece), table.get(piece.session)
             text = ours and ours.tokens
             differs = ours is not None and ours.engine == piece.engine and ours.contradicts(piece)
+            before = ours.piece(0) if ours and differs else None
             if not table.merge(piece):
                 self._unjoined.add(piece.session)
                 self._to_mend.appendleft(piece.session)
@@ -127,11 +128,17 @@ class CatchUp:
                 continue
             if replaced := ours is not None and session.tokens is not text:
                 adopted.replaced.append(session)
-            if differs:
+            if before is not None:
+                if (loser := before if replaced else piece).head is not None:
+                    losers.append(loser)
+                elif not self.gives:  # or else the other copy sends it as it yields
+                    self._unjoined.add(session.id)
                 self._differed(session.id, "the other text is kept" if replaced else "this server's text is kept")
             if not session.extends(theirs):
                 self._to_mend.append(session.id)
             adopted.pieces.append(session.piece(min(piece.start, len(session.tokens))))
+        for loser in losers:
+            adopted.pieces.extend(other_texts.set_aside(table, loser))
         return adopted
 
     def filled(self, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
@@ -182,6 +189,8 @@ class CatchUp:
                 fill.wanted.append((session_id, 0))
             elif theirs and ours and (theirs.length > ours.length or _has_news(theirs, ours, table.clock)):
                 fill.wanted.append((session_id, min(theirs.length, ours.length)))
+            elif theirs and session and not self.gives and not session.extends(theirs):
+                fill.wanted.append((session_id, 0))
             if self.gives and session and ours and (not theirs or _has_news(ours, theirs, table.clock)):
                 joins = theirs is not None and session.extends(theirs)
                 if not (theirs and theirs.beats(ours)):  # or else the answer brings the stamps together

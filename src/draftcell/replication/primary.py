@@ -12,6 +12,7 @@ from draftcell.errors import BrokenPromiseError
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Member, Piece, Rank
+from draftcell.protocol.phone import Resume
 from draftcell.replication import quorum
 from draftcell.replication.ageing import Ageing
 from draftcell.replication.catch_up import Adopted
@@ -29,7 +30,7 @@ from draftcell.replication.outsiders import Outsiders
 from draftcell.replication.site import Site
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
-from draftcell.sessions import lines
+from draftcell.sessions import lines, other_texts
 
 MOST_HELD_HEARTBEATS = 100
 
@@ -370,6 +371,17 @@ class Primary:
             session = self.table.hold(piece.session)
             if session and session.rank[0] > record.dated and lines.line_of(session.touched) == self.table.line:
                 session.rank = self.next_rank(piece.rank)
+
+    def reinstate(self, phone: str, resume: Resume) -> None:
+        """If the phone has a text that lost a merge, that changes places with the winner."""
+        table = self.table
+        if (session := table.owned(phone, resume.session)) is None or not self.doubt.whole(session):
+            return
+        if (loser := other_texts.named_by(table, resume, session)) is not None:
+            self.occupant.flush()
+            kept, rank = other_texts.set_aside(table, session.piece(0)), self.next_rank(max(session.rank, loser.rank))
+            table.merge(replace(loser.piece(0), session=session.id, touched=table.clock, rank=rank))
+            self._streams.spread(Adopted([*kept, session.piece(0)], [session]))
 
     def adopted(self, adopted: Adopted) -> None:
         self.write(adopted.pieces)

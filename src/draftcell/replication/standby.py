@@ -10,7 +10,7 @@ from draftcell.protocol.peer import Member, Piece
 from draftcell.replication import catch_up
 from draftcell.replication.context import Context
 from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
-from draftcell.sessions import lines
+from draftcell.sessions import lines, other_texts
 
 Attempt = tuple[int, int]  # epoch and sync
 Step = peer.Lead | peer.Compare | peer.Fill | peer.Write
@@ -181,14 +181,17 @@ class Standby:
         table.meet(lines.reaching(piece.touched for piece in fill.pieces))
         differing = list(filter(table.contradicts, fill.pieces))
         wavering = [each for each in differing if (ours := table.get(each.session)) and ours.engine == each.engine]
+        before = [ours.piece(0) for each in wavering if (ours := table.get(each.session))]
         merged = [piece for piece in fill.pieces if table.merge(piece)]
+        losers = [kept for each in before if table.contradicts(each) for kept in other_texts.set_aside(table, each)]
         if len(merged) < len(fill.pieces):
-            self._copy.save(merged)
+            self._copy.save(merged + losers)
             return False
         kept = [piece.session for piece in differing if table.contradicts(piece)]
         yielded = [piece.session for piece in wavering if piece.session not in kept]
         extras = catch_up.wanted_pieces(table, fill)
-        self._reply(sender, merged, peer.Filled(fill.cell, fill.epoch, fill.sync, extras, yielded, kept))
+        filled = peer.Filled(fill.cell, fill.epoch, fill.sync, extras, yielded, kept, losers)
+        self._reply(sender, merged + losers, filled)
         return True
 
     def _decline(self, sender: Member, message: peer.Step) -> None:

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
-from draftcell.replication.catch_up import CatchUp
+from draftcell.replication.catch_up import Adopted, CatchUp
 from draftcell.replication.context import Context
 from draftcell.replication.enquiry import latecomers
 from draftcell.replication.follower import Follower, Stage
@@ -200,11 +200,14 @@ class Streams:
             self._primary.occupant.flush()  # a log must have each session's changes in the order made
             self._primary.defend(filled.pieces)
         if (adopted := catch_up.take(filled, self._table)).pieces:
-            for follower in self._in_sync.followers.values():
-                if follower.catch_up is not None:
-                    follower.catch_up.adopted(adopted.pieces)
-            self._primary.adopted(adopted)
+            self.spread(adopted)
         return catch_up.filled(filled.pieces, now, round_trip_s)
+
+    def spread(self, adopted: Adopted) -> None:
+        for follower in self._in_sync.followers.values():
+            if follower.catch_up is not None:
+                follower.catch_up.adopted(adopted.pieces)
+        self._primary.adopted(adopted)
 
     def _go_on(self, follower: Follower, member: Member, catch_up: CatchUp, now: float) -> None:
         was_taken = catch_up.taken

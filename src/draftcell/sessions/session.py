@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.peer import Departure, Head, Origin, Piece, Rank, Version
-from draftcell.protocol.phone import Finish
+from draftcell.protocol.phone import SESSION_ID_BYTES, Finish
 from draftcell.sessions.converted import UNRANKED
 from draftcell.sessions.running_hash import EMPTY, hash_of
 
@@ -42,6 +42,11 @@ class Session:
     @property
     def version(self) -> Version:
         return Version(self.touched, self.rank, len(self.tokens), self.hash_at(len(self.tokens)), self.engine)
+
+    @property
+    def lost_a_merge(self) -> bool:
+        """So it is only kept, and never served under this id (`other_texts`)."""
+        return len(self.id) > SESSION_ID_BYTES
 
     def hash_at(self, position: int) -> int:
         """The hash of the reply's first tokens. It runs on from the last answer, unless that was further along."""

@@ -253,7 +253,7 @@ class Table:
             firsts = {lines.line_of(stamp): stamp for stamp in stamps}
             pieces = [piece for since in firsts.values() for piece in reader.latest(since, MAX_SEATS)]
         riders = (session for session in self._with_memory(pieces) if session.head.phone != OPERATOR)
-        return [session for session in riders if self.age_s(session.touched) <= within_s]
+        return [session for session in riders if self.age_s(session.touched) <= within_s and not session.lost_a_merge]
 
     def walk(self) -> Iterator[list[Session]]:
         """Every session, in steps. The table may change between them, and a session may then come twice."""

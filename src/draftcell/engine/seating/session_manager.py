@@ -562,6 +562,7 @@ class SessionManager:
         if not self.ready:
             self._unread[connection] = partial(self._resume, connection, resume, anew=anew, gone_there=gone_there)
             return
+        self._scheduler.primary.reinstate(connection.phone, resume)
         session = self._composer.owned(connection.phone, resume.session)
         if gone_there and session is not None and (session.left or not session.moves):
             session = None
