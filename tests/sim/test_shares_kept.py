@@ -121,3 +121,23 @@ def test_a_primary_that_cannot_show_that_it_still_leads_passes_no_epoch(fault):
     sim.run_for(4)
     assert primary.node.cells[0].service is None or "epoch 5000" in primary.node.cells[0].service.shares.trouble
     assert table.epoch == 5000
+
+
+def newcomer_has_a_share_when_admitted(sim):
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, LONG))
+    sim.run_until(lambda: probe.all(wire.Admit) or probe.all(wire.Refuse), 30, "an answer")
+    return "probe" in sim.stations[0].table.shares or not probe.all(wire.Admit)
+
+
+def test_a_newcomer_waits_for_its_share_while_the_shaper_is_slow_to_hear_of_it():
+    sim = running(1)
+    sim.world.after(1.2, sim.faults.cut([("s0", "shaper0")]))
+    assert newcomer_has_a_share_when_admitted(sim) and "probe" in sim.stations[0].table.shares
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
+def test_no_newcomer_is_admitted_without_a_share_while_the_shaper_is_cut_off():
+    sim = running(1)
+    sim.faults.cut([(name, "shaper0") for name in sim.machines])
+    assert newcomer_has_a_share_when_admitted(sim)
