@@ -1,11 +1,12 @@
 """The seats that a process has the CPU for, and the order in which it lets new links in."""
 
 from functools import partial
+from math import inf
 
 import pytest
 
 from draftcell.cell.handover.lag import Stalls
-from draftcell.control.estimates.cpu import CpuCost
+from draftcell.control.estimates.cpu import CpuCost, Heir, HeirsCpu
 from draftcell.engine.seating.lobby import Lobby
 from draftcell.lab.sim.world import World
 
@@ -54,6 +55,29 @@ def test_a_worker_does_not_blame_the_machine_for_its_servers_own_work(crowded, s
     for tick in range(12):
         stalls.tick(0.22 * tick, 0.22 * tick + 0.02, crowded)
     assert stalls.stalling == stalling
+
+
+@pytest.mark.parametrize(
+    ("heirs", "seats"),
+    [
+        ([], inf),
+        ([Heir(4000, 0, 4), Heir(4000, 0, 4)], 200),  # each would take two cells
+        ([Heir(4000, 0, 4), Heir(0, 0, 4)], 100),  # or one takes all
+        ([Heir(4000, 0, 1), Heir(3000, 0, 1)], 400),  # a cell cannot be divided
+        ([Heir(4000, 500, 1)], 350),
+    ],
+)
+def test_a_hubs_cell_seats_what_its_heirs_could_resume(heirs, seats):
+    cpu = HeirsCpu()
+    cpu.tick(0.1, heirs)
+    assert cpu.seats == seats
+
+
+def test_one_stall_of_the_heirs_takes_little_of_that():
+    cpu = HeirsCpu()
+    for turns_s in 4000, 0:
+        cpu.tick(0.1, [Heir(turns_s, 0, 1)])
+    assert 350 < cpu.seats < 400
 
 
 def test_a_rush_of_hellos_leaves_time_for_other_work_and_loses_none_of_its_own():

@@ -133,9 +133,15 @@ def test_an_idle_worker_counts_on_the_part_of_a_cell_that_waits_to_move_to_it_an
     assert time_shares([busy, Demand(coming=30)]) == [1.0, 0.75]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late-waits-after-a-hubs-crash.md")
-def test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells():
+@pytest.mark.parametrize(("call_s", "count"), [(20e-6, 150), (30e-6, 100)])
+def test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells(call_s, count):
     stations = [{"server": 0, "cells": [0, 1, 2, 3], "verifier": {"max_batch": 128}}]
-    faults, verifier = [{"at_s": 5, "kind": "kill", "servers": [0], "for_s": 100}], {"max_batch": 64, "fixed_ms": 40}
-    scenario = hub([60] * 4, 12, verifier, {"reply_tokens": 1000}, stations=stations, faults=faults)
-    assert simulate(scenario, ControlSettings(), hardware=Hardware(cores=4, call_s=80e-6)).promises["resume"].held
+    scenario = hub([count] * 4, 60, {"max_batch": 64, "fixed_ms": 40}, {"reply_tokens": 1000}, stations=stations)
+    sim = Trial(scenario, ControlSettings(), Hardware(cores=4, call_s=1e-6), 3)
+    for name in "s1", "s2":
+        sim.machines[name].process._call_s = call_s
+    sim.run_for(5)
+    assert all(node.resources.seats() > count / 3 for node in sim.machines["s0"].nodes)
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(2)
+    sim.conclude()

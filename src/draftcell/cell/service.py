@@ -10,10 +10,10 @@ from typing import TYPE_CHECKING
 from draftcell.cell.handover.handover import OUTPACED, SWAMPED, Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import QUICKER, TOO_LONG_S, Load, Plight
+from draftcell.cell.handover.rule import QUICKER, TOO_LONG_S, Load, Plight, rides_out
 from draftcell.cell.handover.shortage import Shortage
-from draftcell.control.estimates.cost import VerifierCost
-from draftcell.control.estimates.cpu import TICK
+from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
+from draftcell.control.estimates.cpu import TICK, Heir
 from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
@@ -42,9 +42,10 @@ from draftcell.protocol.lending import Foresee, Rank
 from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Condition
 from draftcell.protocol.phone import Request
+from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ANSWER_S, TICK_S
+from draftcell.replication.timing import ANSWER_S, LATE_S, TICK_S
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.uplink.shares import ShareTable
 
@@ -84,6 +85,7 @@ class Resources:
     leaving: tuple[int, float] = (0, -inf)  # the last cell that a standby was asked to take, and when
     generation: int = 0  # see `Lineage`
     fingerprints: dict[str, str] = field(default_factory=dict)  # of the other servers' engines, as they last said
+    workers: dict[str, Workers] = field(default_factory=dict)  # likewise
     pilot_cells: Container[int] = ()
     pilot_servers: Sequence[str] = ()
     surviving: float = 1.0  # `capacity.surviving` of the fleet
@@ -162,6 +164,7 @@ class Service:
         loads = self._seats_elsewhere, lambda: resources.lender.hosted, lambda: placement.borrowed * self.guard.roomy
         placement.full = lambda: self.guard.roomy and placement.at_home >= capacity.sessions(resources.cost)
         room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
+        self._heirs_cpu, self._heirs_at = room.heirs, -inf
         self.engines = engines.Engines(table, placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
         self.session_manager.board.tell_helpers = self._foretell
@@ -193,6 +196,9 @@ class Service:
     def tick(self, now: float, elapsed_s: float) -> None:
         resources, first = self._resources, not self.session_manager.inherited
         serving = self.primary.serving(now) and resources.loop.runner.measured
+        if now >= self._heirs_at + LATE_S:
+            self._heirs_cpu.tick(now - self._heirs_at, self._hubs_heirs())
+            self._heirs_at = now
         self.session_manager.tick(now, elapsed_s, serving, self.handover.closing)
         if serving:
             if first:  # the seats that it has inherited now hold what was kept warm here
@@ -254,10 +260,10 @@ class Service:
         disk_s = max(self._context.copy.stalled_s(now) - STEPS * stalls.late_s, 0.0)
         held_s = max(self.primary.unconfirmed_s(now) - STEPS * stalls.late_s, 0.0)
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
-        swamped = self._swamped(now)
+        swamped = self._swamped(now, wait_s)
         delays_s = {
             "its process keeps stalling": stalls.repeated_s,
-            SWAMPED: STEPS * stalls.late_s * swamped,
+            SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * stalls.crawling) * swamped,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             "its verifier has become slow": max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
@@ -267,9 +273,10 @@ class Service:
         }
         reason = max(delays_s, key=delays_s.__getitem__)
         delay_s = delays_s[reason]
-        if stalls.lost_s > delay_s:
+        lost_s = stalls.lost_s * (swamped or stalls.repeated_s > LATE_S / 2)  # shorter stalls only make it slower
+        if lost_s > delay_s:
             reason = "its process keeps stalling"
-        cost, lag_s = self._resources.cost, max(delay_s, stalls.lost_s)
+        cost, lag_s = self._resources.cost, max(delay_s, lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
@@ -290,14 +297,35 @@ class Service:
         late = probing or prefill.queue.tokens(Rank.URGENT, in_time) > in_time
         return room * (late and any(each.condition.room >= room for each in self.handover.successors.listed))
 
-    def _swamped(self, now: float) -> bool:
-        """Any heir is at first, and a hub's heirs would be more so. Of several cells, the last to come goes first."""
-        resources, me = self._resources, self._context.me.name
-        if not resources.shortage.swamped_s or (self.primary.epoch > 1 and now < self._began_at + PROMISED_RESUME_S):
+    def _swamped(self, now: float, wait_s: float) -> bool:
+        """Any heir is at first. Of several cells, the last to come goes first, unless none has time to wait.
+
+        Only then do a hub's cells go, since its workers cannot see each other's moves, and its heirs are often smaller.
+        """
+        resources, stalls, cpu = self._resources, self._resources.stalls, self._resources.cost.cpu
+        if self.primary.epoch > 1 and now < self._began_at + PROMISED_RESUME_S:
             return False
-        hub = self._context.candidates[0] == me and sum(each.home == me for each in resources.fleet.cells) > 1
         ahead = resources.loop.schedulers[::-1].index(self.scheduler)
-        return not hub and resources.shortage.swamped_s > PROMISED_RESUME_S * ahead
+        due = resources.shortage.swamped_s > PROMISED_RESUME_S * ahead and not self._siblings()
+        round_s = resources.seats() / max(cpu.turns_s, 1)
+        pressed = stalls.crawling and wait_s > LONGEST_WAIT_S
+        return pressed or (due and not rides_out(stalls.late_s, stalls.lost_s, round_s, cpu.rest_s))
+
+    def _siblings(self) -> list[CellSettings]:
+        """The other cells of its home, if that is this server."""
+        cells, me = self._resources.fleet.cells, self._context.me.name
+        at_home = self._context.candidates[0] == me
+        return [cell for cell in cells if at_home and cell.home == me and cell.id != self._context.cell]
+
+    def _hubs_heirs(self) -> list[Heir]:
+        """None unless this is a hub. Any other server's heir has kept half of its CPU for one cell."""
+        fleet, others, heirs = self._resources.fleet, self._siblings(), []
+        standbys = {cell.id: fleet.candidates(cell)[1 : 1 + fleet.standbys_of(cell)] for cell in others}
+        for each in self.handover.successors.listed if others else ():
+            worker = self._resources.workers.get(each.name, ONE).of
+            beside = [n for n in standbys if each.name in standbys[n] and worker(n) == worker(self._context.cell)]
+            heirs.append(Heir(each.condition.turns_s, each.condition.seats, 1 + len(beside)))
+        return heirs
 
     def _foretell(self, request: Request) -> None:
         """Helpers that check its riders prefill the new notice at once, and the other standbys when they are idle."""

@@ -5,7 +5,7 @@ from math import inf
 
 from draftcell.ports import Clock
 from draftcell.protocol.limits import PROMISED_WAIT_S
-from draftcell.replication.timing import ABSENT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
 
 TIMER_S = 0.002  # any timer may be this late
 LATE_MEMORY_S = 1.0
@@ -41,6 +41,7 @@ class Stalls(Delays):
         super().__init__()
         self.woke_at = -inf  # from a pause, a long task or a jump of the clock, after which everything looks overdue
         self.late_s = 0.0  # by which its ticks usually run late
+        self.crawling = False  # its last two were so late that a turn's steps would leave no time for a move
         self._turns_s = deque([0.0], maxlen=BATCH_TURNS)  # by which the latest were
         self._clock = clock
         self._due_at, self._cpu_s = inf, 0.0
@@ -66,6 +67,7 @@ class Stalls(Delays):
         late_s = min(max(now - self._due_at - TIMER_S, 0.0), LATE_S)
         repeated_s = min(late_s, self._turns_s[-1])  # so that one pause counts for nothing
         self.late_s += (repeated_s - self.late_s) * (next_at - now + repeated_s) / LATE_MEMORY_S
+        self.crawling = repeated_s > HEARTBEAT_S and now - self._due_at + self._turns_s[-1] > 2 * LATE_S
         self._due_at, self._cpu_s = next_at, cpu_s
         self._turns_s.append(late_s)
         if late_s == LATE_S:

@@ -11,7 +11,8 @@ from math import ceil
 from statistics import fmean
 from typing import NamedTuple
 
-from draftcell.pool.forecast import Loss, wait_s
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
+from draftcell.pool.forecast import STEPS, Loss, wait_s
 from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
@@ -80,14 +81,27 @@ def overfull(own: Plight) -> bool:
     return sessions > 0 and not own.second and own.wait_s > long_s and ceil(every / slots) * batch_s > PROMISED_WAIT_S
 
 
+def rides_out(late_s: float, lost_s: float, round_s: float, rest_s: float) -> bool:
+    """A process that is short of CPU keeps its cells while its late steps and a round of turns fit the longest wait.
+
+    Its standbys are often short too, which shows only once they lead, and a move among those takes seconds.
+    The part of a round that its sessions rest for is its own choice. `lost_s` is what its host took of the last 2 s.
+    """
+    return max(STEPS * late_s + max(round_s - rest_s, 0.0), lost_s) <= LONGEST_WAIT_S
+
+
 def better(own_lag_s: float, their_lag_s: float) -> bool:
     """By more than the move costs. A standby has less to do than it would as the primary, so its lag counts twice."""
     return own_lag_s > 2 * their_lag_s + ANSWER_S
 
 
 def quicker(own: Plight, successor: Condition) -> bool:
-    """The primary's own work would go with the cell, so if that holds it up, the successor must do it much faster."""
-    process = not own.turns_s or (successor.turns_s >= QUICKER * own.turns_s and not successor.starved)
+    """The primary's own work would go with the cell, so if that holds it up, the successor must do it much faster.
+
+    One whose host withholds CPU takes that time for spare.
+    """
+    sound = not successor.starved and successor.lag_s < LATE_S
+    process = not own.turns_s or (sound and successor.turns_s >= QUICKER * own.turns_s)
     return process and successor.room >= own.least_room
 
 
@@ -96,7 +110,7 @@ def lagging(own: Plight, successor: Condition) -> bool:
 
 
 def relieves(own: Plight, successor: Condition) -> bool:
-    """A swamped primary need not wait for a deadline to be in danger, since a planned move costs its riders little."""
+    """A swamped primary's riders will be late, so it need not wait for a deadline to be in danger."""
     busy = successor.starved or successor.lacks(own.sessions * max(successor.cells, 1))
     return not busy and own.lag_s > 2 * successor.lag_s and quicker(own, successor)
 

@@ -8,8 +8,11 @@ Riders that it cannot refuse may still be too many. It then makes each *rest* be
 keep its own work punctual. The turns are fewer and longer, and its standbys, guests and record store get answers.
 """
 
-from math import exp
+from collections.abc import Sequence
+from math import exp, inf
+from typing import NamedTuple
 
+from draftcell.protocol.limits import MAX_SEATS
 from draftcell.replication.timing import LATE_S, TICK_S
 
 MEMORY_S = 1.0
@@ -22,6 +25,10 @@ LONGEST_RUN_S = 0.15
 
 # What other work costs, in turns. This only prices spare time, so it need not be exact.
 TICK, COPIED, ARRIVAL = 2.0, 0.5, 3.0
+
+# What an heir needs for each rider who is to resume in time, by a standby's own estimate. That is higher than it would
+# achieve, and a resume costs several turns. See journal/bugs/late-waits-after-a-hubs-crash.md.
+RESUME_TURNS_S = 10.0
 
 
 class CpuCost:
@@ -67,3 +74,28 @@ class CpuCost:
     def seats_now(self, round_s: float) -> int:
         """Half of the way there, from the seats with which it was measured. So no rush outruns the measure."""
         return int((self._seats + self.seats(round_s)) / 2)
+
+
+class Heir(NamedTuple):
+    """A standby's process."""
+
+    turns_s: float
+    seats: int  # of its own
+    cells: int  # of the hub, that it stands by for
+
+
+class HeirsCpu:
+    """Owns the seats of one of a hub's cells that its heirs could resume, if they lost the hub and so all its cells.
+
+    The limit fades rather than falls, so that one stall of the heirs refuses nobody.
+    """
+
+    def __init__(self) -> None:
+        self.seats = inf
+
+    def tick(self, elapsed_s: float, heirs: Sequence[Heir]) -> None:
+        """A cell has its part of each heir's CPU, but goes whole to one of them."""
+        rooms = [max(heir.turns_s - heir.seats, 0) / RESUME_TURNS_S for heir in heirs]
+        seats = min(sum(room / heir.cells for room, heir in zip(rooms, heirs, strict=True)), max(rooms, default=0))
+        faded = self.seats * exp(-elapsed_s / MEMORY_S) if self.seats < inf else 0.0
+        self.seats = min(max(seats, faded), MAX_SEATS) if heirs else inf

@@ -14,6 +14,7 @@ from math import ceil
 
 from draftcell.control.base import Controller
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, RESERVE_S, TURNS_PART, VerifierCost
+from draftcell.control.estimates.cpu import HeirsCpu
 from draftcell.engine.limits import Limit
 from draftcell.engine.runner import BatchRunner
 from draftcell.pool.forecast import STEPS
@@ -83,6 +84,7 @@ class Capacity:
         """`elsewhere` counts the sessions of this server's other cells, and `hosted` those that it checks for other
         servers. The pool has turns for `borrowed` more. `fleet` gives `surviving`, the count of cells, and `lend`."""
         self.cpu = cost.cpu
+        self.heirs = HeirsCpu()
         self._controller = controller
         self._cost = cost
         self._runner = runner
@@ -93,7 +95,7 @@ class Capacity:
 
     def by_cpu(self) -> int:
         most = max(self.cpu.seats_now(_cpu_round_s(self._cost)), FEW)
-        return most - max(self._elsewhere(), 0) - self._hosted()
+        return int(min(most - max(self._elsewhere(), 0) - self._hosted(), max(self.heirs.seats, FEW)))
 
     def for_new(self) -> int:
         part, cells, lend = self._fleet()
