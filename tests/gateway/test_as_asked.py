@@ -1,5 +1,6 @@
 """The model is sent what was asked, in its own template, and nothing more."""
 
+import asyncio
 import json
 
 import aiohttp
@@ -10,15 +11,15 @@ from gateway.test_gateway import CHAT, raw, serving
 from gateway.test_sharing import gateway
 from model_tools import need_models, save_tiny_model
 from msgspec.structs import replace
-from real_fleet import real_fleet
+from real_fleet import real_fleet, until
 
 from draftcell.cli import connection
-from draftcell.client import Notice, Tool, tool_grammar
+from draftcell.client import ChatMessage, Client, Notice, OtherModelError, Request, Tool, tool_grammar
 from draftcell.gateway.bodies import ChatBody, Shared
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.standin.words import Words
 from draftcell.protocol.nesting import MAX_DEPTH
-from draftcell.settings import ModelSettings
+from draftcell.settings import ModelSettings, PilotSettings
 
 
 class Shouted(Words):
@@ -80,7 +81,6 @@ async def test_deep_json_is_refused_by_its_limit():
 
 @pytest.mark.models
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="running-client-keeps-its-template.md")
 def test_a_running_gateway_takes_the_template_of_its_cells_new_model(tmp_path):
     def prompt_tokens(url):
         with openai.OpenAI(base_url=url, api_key="unused", max_retries=10) as sdk:
@@ -97,3 +97,48 @@ def test_a_running_gateway_takes_the_template_of_its_cells_new_model(tmp_path):
         with gateway(fleet) as fresh:
             if prompt_tokens(fresh) != prompt_tokens(running):
                 pytest.fail("the two gateways gave the model different prompts")
+
+
+@pytest.mark.models
+@pytest.mark.cluster
+def test_clients_follow_a_pilot_as_it_loses_a_server_and_gets_it_back(tmp_path, monkeypatch):
+    def ask(url, model="any"):
+        with openai.OpenAI(base_url=url, api_key="unused", max_retries=10) as sdk:
+            answer = sdk.chat.completions.create(**CHAT | {"model": model}, max_tokens=1)
+            return answer.model, answer.usage.prompt_tokens
+
+    async def chat(client, text):
+        prompt = text.chat_prompt([ChatMessage("user", "Hi")])
+        return [token async for token in client.ask(Request(prompt, 1, 1))] and "Answer" in prompt
+
+    async def app(url):
+        async with await Client.connect(url, "a", "ada") as client:
+            kept = client.text
+            for _ in range(2):
+                with pytest.raises(OtherModelError):
+                    await chat(client, kept)
+            assert await chat(client, client.text) is False
+
+    def pilots(url):
+        try:
+            return ask(url, "pilot")
+        except openai.NotFoundError:
+            return None
+
+    need_models()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    templates = {"usual": "{{ messages[0].content }}", "pilot": "Answer a rider: {{ messages[0].content }}"}
+    usual, pilot = (
+        ModelSettings(name=save_tiny_model(tmp_path / n, len(t), template=t), threads=1) for n, t in templates.items()
+    )
+    piloted = PilotSettings(stations=("a",), model=pilot)
+    with real_fleet(tmp_path, "abcd", start_s=300, model=usual, pilot=piloted) as fleet, gateway(fleet) as running:
+        first = until(lambda: pilots(running), 60)
+        fleet.kill("b")
+        until(lambda: not pilots(running), 60)
+        with gateway(fleet) as fresh:
+            name, tokens = ask(fresh)
+        assert ask(running) == (name, tokens) and name == usual.name and tokens < first[1]
+        asyncio.run(app(f"http://127.0.0.1:{fleet.settings.server('a').port}"))
+        fleet.start("b")
+        assert until(lambda: pilots(running), 300) == first
