@@ -22,9 +22,7 @@ class CutAfterHello:
             self._link.send(data)
 
 
-@pytest.mark.parametrize(
-    "cut", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="resume-that-is-not-heard.md"))]
-)
+@pytest.mark.parametrize("cut", [False, True])
 def test_a_rider_who_moves_resumes_though_the_way_up_to_the_primary_is_cut(cut):
     sim = running(1, {"cell": 1, "count": 5})
     handset = Handset(replace(draw_phones(sim.scenario)[0], phone="app", channel=1.0), sim.stations[0])

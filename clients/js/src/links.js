@@ -5,7 +5,7 @@
 import { isEncrypted, noWeaker } from "./addresses.js";
 import { Contact } from "./contact.js";
 import { checkToken } from "./limits.js";
-import { Lookout } from "./lookout.js";
+import { Lookout, QUIET_MS, SLOW_HANDSHAKE_MS } from "./lookout.js";
 import { Pacer } from "./pacer.js";
 import { NO_PREFIXES } from "./quoting.js";
 import { decode, encode } from "./wire.js";
@@ -162,9 +162,23 @@ export class Links {
     return bytes.length;
   }
 
+  /**
+   * A rider who moves in has no seat, so the primary will not miss her if the way up is cut. Only just after a quick
+   * handshake is a lack of any answer a sign of that, and not of a crowded uplink. Heartbeats then do not count.
+   */
+  expectAnswer() {
+    const [link, now] = [this.primary, this.#now()];
+    if (link && !link.unheard && now < link.dialledAt + SLOW_HANDSHAKE_MS)
+      Object.assign(link, { unheard: true, echoAt: now + QUIET_MS });
+  }
+
   dropDead() {
     const now = this.#now();
     for (const link of this.#links.values()) {
+      if (link.unheard && now >= link.echoAt) {
+        link.echoAt = Infinity;
+        link.socket.send(encode({ type: "Enquire", serial: 0 }));
+      }
       const outdated = this.#isOutdated(link);
       if (outdated && isHung(link, now - STUCK_MS)) {
         this.#drop(link, 0);
@@ -494,6 +508,8 @@ export class Links {
       this.#drop(link, REDIAL_MS.silent);
       return;
     }
+    link.unheard &&= message.type === "Status";
+    if (link.unheard && `${Object.values(message)}` === `${Object.values(link.status)}`) return;
     if (!link.status && !this.#epoch) this.guessMs = Math.max(GUESS_MS, 1.5 * (this.#now() - link.heardAt));
     const now = (link.heardAt = this.#now());
     link.contact.heard();

@@ -4,14 +4,14 @@
 // set one off, a cell that stalled for half a second would get a handshake from every phone. So the phone first calls its
 // standbys, which have little else to do. It dials only if they are silent too.
 
-const QUIET_MS = 250;
+export const QUIET_MS = 250;
 const LEAST_ANSWER_MS = 150;
 // Three round trips.
 const ANSWER_HANDSHAKES = 0.75;
 // By then every link has missed a heartbeat, so no call is needed.
 const UNCALLED_MS = 1500;
 // Such a phone cannot spare the uplink for calls, and would gain little.
-const SLOW_HANDSHAKE_MS = 800;
+export const SLOW_HANDSHAKE_MS = 800;
 // Each call makes the next wait QUIET_MS longer, which wears off in this time. So the wait settles just above the cell's
 // usual gaps, and however slow the cell is, calls are this far apart on average.
 const CALL_EVERY_MS = 4000;

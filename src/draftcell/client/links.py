@@ -19,7 +19,7 @@ import msgspec
 
 from draftcell.client.addresses import is_encrypted, no_weaker
 from draftcell.client.contact import Contact
-from draftcell.client.lookout import QUIET_S, Lookout
+from draftcell.client.lookout import QUIET_S, SLOW_HANDSHAKE_S, Lookout
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import (
@@ -28,6 +28,7 @@ from draftcell.protocol.phone import (
     Admit,
     Alive,
     Answer,
+    Enquire,
     Kept,
     Posted,
     Prefixes,
@@ -64,7 +65,7 @@ BESIDE_AGAIN_S = 4.5  # TCP repeats a dial each second until then, and a browser
 LATE_LOOK_S = 0.05
 MOST_MEMBERS = 16
 LONG_ASK_BYTES = 1000  # dearer than the handshake that it takes to be rid of it
-CALL, LOST = encode(Alive()), encode(Alive(lost=True))
+CALL, LOST, ECHO = encode(Alive()), encode(Alive(lost=True)), encode(Enquire(0))
 NO_PREFIXES = Prefixes(0, {})
 
 
@@ -101,6 +102,7 @@ class Line:
         self.listed_at = now  # when its server was last known to be a member
         self.relay_asked_at = -inf
         self.greeted = False
+        self.unheard = False  # nothing shows that the phone is heard on it, so its heartbeats do not count
         self._links = links
         # A cell that has lost its past may repeat an epoch in which it never served this phone.
         self.dialled_in = links.known_epoch if links.any_open else min(links.known_epoch, links.epoch)
@@ -226,6 +228,20 @@ class Links:
         if self.primary is not None:
             self.pacer.send(data)
 
+    def expect_answer(self) -> None:
+        """A rider who moves in has no seat, so the primary will not miss her if the way up is cut.
+
+        Only just after a quick handshake is a lack of any answer a sign of that, and not of a crowded uplink.
+        """
+        line, now = self.primary, self._clock.time()
+        if line is not None and not line.unheard and now < line.dialled_at + SLOW_HANDSHAKE_S:
+            line.unheard = True
+            self._clock.call_at(now + QUIET_S, partial(self._ask_for_echo, line))
+
+    def _ask_for_echo(self, line: Line) -> None:
+        if line.unheard and self.holds(line):
+            line.link.send(ECHO)
+
     def _transmit(self, data: bytes) -> None:
         if self.primary is not None:
             self.sent_at = self._clock.time()
@@ -251,7 +267,7 @@ class Links:
     # What comes down a link.
 
     def received(self, line: Line, data: bytes) -> None:
-        if self._stopped:
+        if self._stopped or (line.unheard and data == line.heartbeat):
             return
         line.heard_at = now = self._clock.time()
         line.contact.heard(now)
@@ -268,6 +284,7 @@ class Links:
             line.link.close()
             self.closed(line, "it sent a message that is not in the protocol")
             return
+        line.unheard = line.unheard and isinstance(message, Status)
         if isinstance(message, Ack):
             self._owner.answered(message, line is self.primary)
         elif isinstance(message, Prefixes | Posted):

@@ -246,6 +246,8 @@ class Session:
         pacer.clear()
         if resumed is not None:
             self._links.send(data)
+            if self._place.cell != self._cell:
+                self._links.expect_answer()
         elif self._links.primary is not None:
             self._answer_by += pacer.wait_s()
             self._links.asking_bytes = len(data)
