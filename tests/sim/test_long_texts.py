@@ -8,12 +8,11 @@ from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
 from draftcell.pool.room import Room
+from draftcell.server.hub.plan import plan_workers
 from draftcell.settings import ControlSettings
 
 VERIFIER = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 0.2, "cache_tokens": 4000}
 LONG = {"count": 1, "prompt_bytes": 100, "reply_tokens": 2400, "agreement": 0.4}
-REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="hub-refuses-a-long-prompt.md")
-COUNTED_TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no-room-for-a-long-reply.md")
 
 
 def rides_out_the_loss_of(sim, server):
@@ -81,7 +80,7 @@ def test_one_is_admitted_although_its_heirs_divide_their_caches_between_workers(
     sim.run_until(lambda: flowing(sim, 0.5), 12, "an admission")
 
 
-@pytest.mark.parametrize("workers", [0, pytest.param(3, marks=REFUSED)])
+@pytest.mark.parametrize("workers", [0, 3])
 def test_one_is_admitted_beside_a_short_reply(workers):
     plan = scenario({"cell": 0, "count": 1, "join_s": 3, "reply_tokens": 300}, LONG | {"cell": 0, "join_s": 5})
     sim = Trial(replace(plan, verifier=VerifierSpec(**VERIFIER)), ControlSettings(), Hardware(workers=workers), 1)
@@ -89,12 +88,46 @@ def test_one_is_admitted_beside_a_short_reply(workers):
     assert flowing(sim) == {0, 1}
 
 
-@pytest.mark.parametrize("cells", [(0, 0), pytest.param((0, 1), marks=COUNTED_TWICE)])
-def test_two_at_one_server_do_not_count_on_the_same_heir(cells):
-    stations = [{"server": n, "verifier": {"cache_tokens": tokens}} for n, tokens in enumerate((8000, 4400, 2400))]
+def two_cells(riders, caches, lend, workers, monkeypatch):
+    """Their server's heirs have no workers."""
+
+    def plan_one(fleet, name, cores, _):
+        return plan_workers(fleet, name, cores, workers * (name == "s0"))
+
+    monkeypatch.setattr("draftcell.lab.sim.machine.plan_workers", plan_one)
+    stations = [{"server": n, "verifier": {"cache_tokens": tokens}} for n, tokens in enumerate(caches)]
     stations[0]["cells"] = [0, 1]
+    return fleet(VERIFIER, *riders, {"cell": 1, "count": 1, "join_s": 900}, stations=stations, lend=lend)
+
+
+@pytest.mark.parametrize("lend", [False, True])
+@pytest.mark.parametrize(("cache", "workers"), [(8000, 0), (100_000, 0), (16_000, 2)])
+@pytest.mark.parametrize("apart_s", [0, 0.5, 3])
+@pytest.mark.parametrize("cells", [(0, 0), (0, 1)])
+def test_two_at_one_server_do_not_count_on_the_same_heir(cells, apart_s, cache, workers, lend, monkeypatch):
     wordy = LONG | {"prompt_bytes": 10000, "reply_tokens": 650}
-    riders = [wordy | {"cell": cell, "join_s": 3 + 3 * n} for n, cell in enumerate(cells)]
-    sim = fleet(VERIFIER, *riders, {"cell": 1, "count": 1, "join_s": 900}, stations=stations, lend=True)
+    riders = [wordy | {"cell": cell, "join_s": 3 + apart_s * n} for n, cell in enumerate(cells)]
+    sim = two_cells(riders, (cache, 4400, 2400), lend, workers, monkeypatch)
     sim.run_to(12)
-    assert flowing(sim) == {0}
+    served = flowing(sim)
+    assert len(served) == 1 and (served == {0} or apart_s < 3)
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_until(lambda: flowing(sim, 0.4) >= served, 5, "the reply to go on")
+
+
+@pytest.mark.parametrize("lend", [False, True])
+def test_nor_do_the_short_replies_of_two_workers(lend, monkeypatch):
+    riders = [{"cell": cell, "count": 20, "join_s": [3, 6], "reply_tokens": 250} for cell in (0, 1)]
+    sim = two_cells(riders, (30_000, 2000, 2000), lend, 2, monkeypatch)
+    sim.run_to(8)
+    assert 4 <= len(flowing(sim)) <= 4000 / 200
+
+
+def test_another_cells_guests_do_not_take_the_room_of_its_only_heir():
+    stations = [{"server": n, "verifier": {"cache_tokens": tokens}} for n, tokens in enumerate((8000, 4400, 1000))]
+    crowd = {"cell": 2, "count": 30, "join_s": [5, 8], "reply_tokens": 220}
+    sim = fleet(VERIFIER, LONG | {"join_s": 3, "reply_tokens": 3100}, crowd, stations=stations, lend=True)
+    for at_s in range(9, 16):
+        sim.run_to(at_s)
+        assert sim.machines["s1"].node.resources.prefill.budget.room > 3100
+    assert flowing(sim) > {0}

@@ -1,5 +1,6 @@
 """One review's decisions: who checks each session, what is copied, and how many more sessions there is room for."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from math import inf
 
@@ -79,8 +80,8 @@ def make_plan(before: Snapshot) -> Plan:
     fast = {row for row, risk in lost.items() if (risk.most_s - risk.prefill_s) * risk.rates.sum() < growth[row]}
     fast = {row for row in fast if lost[row].pressing and pool.may_host[row] and not pool.leaving.any()}
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
-    moves += [each for each in level(pool, free) if each.column not in placed]
     orders, room = copies.orders, room_of(pool, heirs)
+    moves += _with_room(pool, room, [each for each in level(pool, free) if each.column not in placed])
     plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
@@ -90,6 +91,18 @@ def make_plan(before: Snapshot) -> Plan:
         dear = pool.cell.strained or pool.lenders.any()  # a review of two standbys costs little
         plan.spare_tokens = spare_s * float(failover.rates.sum() * dear)
     return plan
+
+
+def _with_room(pool: Snapshot, room: Room, moves: list[Move]) -> Iterator[Move]:
+    """A move that only makes turns come sooner may take no room that is kept for a loss."""
+    if not moves:
+        return
+    kept = np.maximum([stock.owed for stock in pool.stocks], room.claims(0, pool.room))
+    left = np.where(kept > 0, pool.room - kept, inf)
+    for move in moves:
+        if (needs := pool.whole[move.column] + pool.to_come[move.column]) <= left[move.row]:
+            left[move.row] -= needs
+            yield move
 
 
 def _moved(pool: Snapshot, moves: list[Move]) -> Snapshot:

@@ -61,6 +61,7 @@ class Snapshot:
     with_checks: float  # tokens that the primary's next batch could prefill beside its checks
     kept: float  # of any cache, for sessions that resume
     caches: bool  # the verifiers have them
+    me: str = ""  # the primary's name
 
     def __post_init__(self) -> None:
         stocks = self.stocks

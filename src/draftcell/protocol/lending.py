@@ -65,13 +65,14 @@ class Warm(Message):
     poll: int
     orders: list[tuple[Excerpt, RankCode, float]]  # what to prefill, its rank, and within how many seconds if urgent
     forget: list[bytes]
-    claim: Amount  # the cache that the cell would need there if its primary were lost
+    claim: Amount  # the cache that would be needed there if its primary were lost, for any cell's texts
     cold: bool  # another standby should take over first, since its cache is much warmer
     sessions: Count = 0  # that the cell counts on it to check
     most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
     kept: bool = False  # it must not stop, since running replies may have too few other verifiers of its engine
     brief: bool = False  # the cell is about to move, and its next turns must find no long batch running
-    hoped: bool = False  # the claim is only for a text that the cell has refused
+    hope: Amount = 0  # what it would claim besides, for a text that it has refused
+    brings: dict[str, Amount] = {}  # by server: the cache that its loss would take there, for this cell's texts alone
 
 
 class Foresee(Message):
@@ -100,6 +101,8 @@ class Stock(Message):
     top_up: Amount = 0  # the most that a text may lack there, and still be checked
     price: Rate = 0.0  # of a slot, in tokens
     engine: Engine = Engine()
+    spoken_for: dict[str, Amount] = {}  # of `room`, by other cells, for the loss of each server that the poll named
+    owed: Amount = 0  # of `room`, to other cells, for whichever loss would take most. No guest may have it by choice.
 
     @property
     def leaving(self) -> bool:

@@ -51,6 +51,7 @@ class Guard:
         self._open_at = inf  # when the forecast last had time for one more session
         self._admitted_at = inf  # the latest admission
         self._unsure: dict[bytes, float] = {}  # by newcomer: since when its heirs must have been asked for room
+        self._places: set[tuple[str, str]] = set()  # see `Room`
         self._unasked = 0  # the room of the newcomers since the last review
         self._crowded_out: list[bytes] = []
         self._too_slow = False  # this verifier, for the failover of even one session that has a whole copy
@@ -111,7 +112,8 @@ class Guard:
         elif new and placement.own.leaving and not staying and self.move_s > MARGIN**2 * MOVE_S:
             fits, limit = False, Limit.MOVE  # a drain waits for the text that there is, and nobody else may check it
         else:
-            fits = prefill.budget.admits(text, new, most, now) or (not new and placement.find_refuge(text, staying))
+            fits = prefill.budget.admits(text, new, most, now, since=inf if placement.texts else self._admitted_at)
+            fits = fits or (not new and placement.find_refuge(text, staying))
         if fits and new:
             self._spend(session, text, room, now)
         prefill.close(text, now)
@@ -133,10 +135,29 @@ class Guard:
         if self._latest is not None and room is not None:
             self._latest[1].room = room
         self._unasked += (self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens) + text.longest
-        if self._unasked > self._placement.prefill.budget.kept:
+        if self._unasked > (room.short if room else self._placement.prefill.budget.kept):
             self._unsure[session] = self._held_at = now
+            if self._latest is not None:
+                self._claim(*self._latest, now)
             for helper in self._helpers.up():
                 helper.poll_at = min(helper.poll_at, helper.polled_at + QUICK_POLL_S)
+
+    def _claim(self, survey: Survey, plan: Plan, now: float) -> None:
+        """A worker's room follows the claims on it, so a cell also says what it would need for a refused text."""
+        budget, room, pool = self._placement.prefill.budget, plan.room, plan.failover.pool
+        before = np.array([0.0, *(helper.claim + helper.hope for helper in survey.helpers)])
+        refused, names = max(budget.refused(now), not budget.peak), [pool.me, *pool.names]
+        claims, brought = room.claims(budget.peak, before), room.brought(min(room.own, budget.peak), before)
+        wanted = room.adding(Text(refused, 0)).claims(budget.peak + refused, before) if refused else claims
+        alone = plan.move.heirs & ~pool.lenders.any()  # it must come to have every text
+        claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
+        for row, helper in enumerate(survey.helpers, start=1):
+            helper.claim, helper.hope = int(claims[row]), int(hopes[row])
+            helper.brings = {names[host]: ceil(tokens[row]) for host, tokens in brought.items()}
+        places = {(names[host], names[row]) for host, row in room.places()}
+        if not places <= self._places:  # another cell may be turning to the same heir
+            self._unsure = dict.fromkeys(self._unsure, now)
+        self._places = places
 
     def _confirm(self, survey: Survey, plan: Plan) -> None:
         placement, heirs = self._placement, list(compress(survey.helpers, plan.failover.heirs[1:]))
@@ -250,16 +271,13 @@ class Guard:
 
     def _tell_helpers(self, survey: Survey, plan: Plan, now: float) -> None:
         placement, pool, heirs = self._placement, plan.failover.pool, plan.failover.heirs
-        self._room = float(pool.room[heirs].sum()) if heirs.any() else inf
+        # The other cells of this cache are already in its peak. Those of a hub's other workers are not.
+        others = max(plan.room.spoken_for[HOME][heirs].sum() - (pool.stocks[HOME].peak - plan.room.own), 0)
+        self._room = float(pool.room[heirs].sum() - others) if heirs.any() else inf
+        self._claim(survey, plan, now)
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
-        budget = placement.prefill.budget
-        tokens, self._helpers.hoped = budget.to_claim(now), not budget.peak
-        room = plan.room if budget.peak else plan.room.adding(Text(tokens, 0))  # one that it has refused
-        claims = room.claims(tokens, np.array([0.0, *(helper.claim for helper in survey.helpers)]))
         for row, helper in enumerate(survey.helpers, start=1):
-            alone = plan.move.heirs[row] and not pool.lenders.any()  # it must come to have every text
-            helper.claim = tokens if alone else ceil(claims[row])
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats], helper.outrun = lendable[row], row in plan.outrun

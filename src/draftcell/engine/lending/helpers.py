@@ -54,7 +54,8 @@ class Helper:
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
-        self.claim = 0  # the cache that the cell counts on there
+        self.claim = self.hope = 0  # see `Warm`
+        self.brings: dict[str, int] = {}
         self.sessions = 0  # of the cell, that it checks
         self.most_sessions: int | None = None  # of all cells, with which it would still prefill this one in time
         self.offered_at = self.polled_at = self.poll_at = -inf
@@ -130,12 +131,12 @@ class Helpers:
     """Owns one epoch's helpers, polls them, and notices those that fall silent."""
 
     def __init__(self, context: Context, epoch: int) -> None:
+        self.me = context.me.name
         self.all: dict[str, Helper] = {}
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
-        self.hoped = False  # see `Warm`
         self.steady = False  # the cell's plan, so they share half as many polls
         self._all_polled_at = -inf
         self._context = context
@@ -212,8 +213,9 @@ class Helpers:
         orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]
         self._polls += 1
         brief = self.leaving and helper.sessions > 0
-        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief, self.hoped
-        self._context.send(helper.name, Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state))
+        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief
+        warm = Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state, helper.hope, helper.brings)
+        self._context.send(helper.name, warm)
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 
     def _two_trips_s(self, helper: Helper) -> float:

@@ -122,11 +122,12 @@ class Lender:
 
     def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
-        self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm.most_sessions, warm.hoped)
+        spoken_for = self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm)
         if warm.brief:
             self._prefill.pace.be_brief(self._clock.time())
         texts = self.texts.warm(warm, self._clock.time())
-        return replace(self.summary(warm.cell, sessions, leaving), poll=warm.poll, texts=texts, working=working)
+        stock = self.summary(warm.cell, sessions, leaving)
+        return replace(stock, poll=warm.poll, texts=texts, working=working, spoken_for=spoken_for)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
         """What this verifier could do for a cell."""
@@ -137,7 +138,7 @@ class Lender:
         stock.sessions = sessions + self.hosted - self.texts.cells[cell].sessions
         stock.leaving_s = self._leave_by - now if leaving else None
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
-        stock.engine = self.engine
+        stock.engine, stock.owed = self.engine, prefill.budget.owed(cell, now)
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:

@@ -72,7 +72,7 @@ class Placement:
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.full: Callable[[], bool] = bool  # any further seat is one that a helper gives
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
-        self.prefill = prefill
+        self.prefill, self.me = prefill, helpers.me
         self._helpers = helpers
         self._left_s = left_s
         self._objectors: dict[int, set[str]] = {}  # those whose engines have failed on a session
@@ -166,7 +166,8 @@ class Placement:
         if not self.invited or (long and not self.full()):
             return None
         needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
-        roomy = (h for h in self.invited if h.stock.room >= needed and h.engine == self.prefill.engine)
+        able = (helper for helper in self.invited if helper.engine == self.prefill.engine)
+        roomy = (helper for helper in able if helper.stock.room >= needed + helper.stock.owed * (not self.own.leaving))
         best = min(roomy, key=lambda helper: helper.turn_s, default=None)
         return best if best is not None and (self.prefill.budget.room < needed or self.quicker(best)) else None
 

@@ -63,7 +63,7 @@ class Survey:
             trips_s=np.array([0.0, *(helper.round_trip_s for helper in helpers)]),
             prefixes=np.array([sum(p.tokens for p in self._common if p.key not in held) for held in self._held], float),
             idle=np.array([False, *(helper.idle for helper in helpers)]),
-            claimed=np.array([False, *(helper.claim > 0 for helper in helpers)]),
+            claimed=np.array([False, *(helper.claim + helper.hope > 0 for helper in helpers)]),
             successor=successor,
             host=rows[placement.host[seats]],
             whole=whole,
@@ -82,6 +82,7 @@ class Survey:
             with_checks=placement.allowance,
             kept=placement.prefill.budget.kept,
             caches=placement.prefill.needed,
+            me=placement.me,
         )
 
     def own_tokens(self, text: CachedText) -> int:

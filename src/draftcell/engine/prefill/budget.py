@@ -5,26 +5,30 @@ server can always make them do so, by giving everyone bare turns. So a session i
 An engine may also limit the number of sequences. Each then counts as at least its equal part of the cache.
 
 A new session must leave room for the largest that was refused before it, or short ones would keep a long one out.
+The first rider of an empty cell stands in that line from the cell's last admission, or a busy cell would keep it out.
 """
 
-from itertools import takewhile
 from math import ceil, inf
+from typing import NamedTuple
 
 import numpy as np
 
 from draftcell.engine.prefill.cache import WARM_PART, Cache
+from draftcell.engine.prefill.claims import Claim, Claims
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
-from draftcell.protocol.lending import Rank
-from draftcell.replication.timing import AUDIT_S, GIVE_UP_S
+from draftcell.protocol.lending import Rank, Warm
+from draftcell.replication.timing import GIVE_UP_S
 
 NEW_PART = 0.9  # of the cache; the rest is for sessions that resume, and for replies that grow unevenly
 FULL_PART = 0.97
 OWN_PART = 0.45  # that this server's own sessions can win back from a neighbour's claim
 
 
-def _largest(claims: dict[int, tuple[int, float]], now: float) -> int:
-    return max((tokens for tokens, until in claims.values() if until > now), default=0)
+class Waiting(NamedTuple):
+    tokens: int
+    place: tuple[float, float]  # since when it counts as waiting, and when it was first refused
+    until: float
 
 
 class CacheBudget:
@@ -36,13 +40,11 @@ class CacheBudget:
         self.refusals = 0  # since it last had room for a text
         self.free = 0  # for more text that is only kept warm
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
+        self._claims = Claims()
         self._cache = cache
         self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
-        self._claims: dict[int, tuple[int, float]] = {}  # by cell: tokens, and until when
-        self._hopes: dict[int, tuple[int, float]] = {}  # the same, for a text that it has refused
-        self._most_sessions: dict[int, tuple[int | None, float]] = {}  # the same, for the turns that they leave
-        self._line: dict[bytes, tuple[int, float]] = {}  # the same by session, in the order of their first refusals
-        self._wanted = 0, -inf  # the same, for a new session here that only those claims keep out
+        self._line: dict[bytes, Waiting] = {}  # by session
+        self._wanted = 0, -inf  # tokens and until when, for a new session here that only those claims keep out
         self._refused = 0, -inf  # the same, for the largest text that was lately refused
 
     @property
@@ -62,14 +64,14 @@ class CacheBudget:
 
     def wanted_limits(self, now: float) -> tuple[int, int, int]:
         """Of the cache: for those texts, for its neighbours' claims too, and then for a text that was refused."""
-        (refused, until), claimed = self._refused, self.peak + self._claimed(now)
-        most = max(claimed + refused * (until > now), self.peak + _largest(self._hopes, now))
+        claimed = self.peak + self._claimed(now)
+        most = max(claimed + self.refused(now), self.peak + self._claims.hoped(now))
         return self.least_limit, ceil(claimed / NEW_PART), ceil(most / NEW_PART)
 
-    def to_claim(self, now: float) -> int:
-        """Of its heirs. A worker's room follows the claims on it, so an empty cache claims for a refused text."""
-        refused, until = self._refused
-        return self.peak or max(refused * (until > now), 1)
+    def refused(self, now: float) -> int:
+        """The largest text that was lately refused."""
+        tokens, until = self._refused
+        return tokens * (until > now)
 
     def offered(self, now: float) -> int:
         """The room that neighbours are told of. They admit no more than that, so their claims shrink to it."""
@@ -78,25 +80,34 @@ class CacheBudget:
         wanted, until = self._wanted
         return self.room if now > until else min(max(int(NEW_PART * self._cache.limit) - wanted, 0), self.room)
 
-    def claim(self, cell: int, tokens: int, now: float, most_sessions: int | None = None, hoped: bool = False) -> None:
-        """It outlasts the longest time between a primary's polls."""
-        self._claims[cell] = tokens * (not hoped), now + AUDIT_S
-        self._hopes[cell] = tokens * hoped, now + AUDIT_S
-        self._most_sessions[cell] = most_sessions, now + AUDIT_S
+    def claim(self, cell: int, tokens: int, now: float, warm: Warm | None = None) -> dict[str, int]:
+        """Returns what other cells have claimed for the same losses."""
+        more = (warm.hope, warm.brings, warm.most_sessions) if warm else (0, {}, None)
+        self._claims.note(cell, Claim(tokens, *more), now)
+        return self._claims.beside(cell)
+
+    def owed(self, but: int, now: float) -> int:
+        """To all cells but that one."""
+        return self._claims.owed(now, but) if self._cache.whole else 0
 
     def most_sessions(self, now: float) -> float:
         """With more, this verifier would prefill too slowly for a neighbour's failover."""
-        return min((n for n, until in self._most_sessions.values() if n is not None and until > now), default=inf)
+        return self._claims.most_sessions(now)
 
     def too_long(self, text: CachedText) -> bool:
         return self._most(text) > NEW_PART * self._cache.whole
 
-    def admits(self, text: CachedText, new: bool, heirs_room: float, now: float) -> bool:
-        """`heirs_room` is what the verifiers that would inherit this one's sessions can hold."""
+    def admits(self, text: CachedText, new: bool, heirs_room: float, now: float, since: float = inf) -> bool:
+        """`heirs_room` is what the verifiers that would inherit this one's sessions can hold.
+
+        The text stands in line `since` then, if that was before its first refusal.
+        """
+        refused_at = self._line[text.entry.key].place[1] if text.entry.key in self._line else now
+        place = min(since, refused_at), refused_at
         limit = most = FULL_PART * self._cache.limit
         if new:
             most = min(NEW_PART * self._cache.limit - self._claimed(now), heirs_room)
-            limit = most - self._ahead(text)
+            limit = most - self._ahead(place)
         peak = self.peak + self._most(text)
         if peak > limit:
             text.live_until, before = inf, text.live_until
@@ -112,12 +123,13 @@ class CacheBudget:
         if new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
             self._wanted = peak, now + GIVE_UP_S
         if new and self._most(text) <= most:
-            self._line[text.entry.key] = text.missing() + text.longest, now + GIVE_UP_S
+            self._line[text.entry.key] = Waiting(text.missing() + text.longest, place, now + GIVE_UP_S)
         return False
 
     def refresh(self, now: float) -> None:
         self.peak, self.may_grow = self._forecast(now)
-        self._line = {key: place for key, place in self._line.items() if place[1] > now}
+        self._line = {key: each for key, each in self._line.items() if each.until > now}
+        self._claims.expire(now)
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
@@ -125,12 +137,11 @@ class CacheBudget:
 
     def _claimed(self, now: float) -> int:
         """Room for a refused text is not owed. An empty cache keeps none, or two would wait for each other."""
-        hoped = min(_largest(self._hopes, now), int((NEW_PART - OWN_PART) * self._cache.whole)) if self.peak else 0
-        return max(_largest(self._claims, now), hoped)
+        hoped = min(self._claims.first_hope(now), int((NEW_PART - OWN_PART) * self._cache.whole)) if self.peak else 0
+        return max(self._claims.owed(now), hoped)
 
-    def _ahead(self, text: CachedText) -> int:
-        before = takewhile(lambda item: item[0] != text.entry.key, self._line.items())
-        return max((tokens for _, (tokens, _) in before), default=0)
+    def _ahead(self, place: tuple[float, float]) -> int:
+        return max((each.tokens for each in self._line.values() if each.place < place), default=0)
 
     def _most(self, text: CachedText) -> int:
         return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self._key_tokens))
