@@ -90,7 +90,6 @@ def test_a_fleet_whose_server_stays_dead_wins_its_reserve_back():
     assert median(waits_after_a_loss()) < 1.4 and max(waits_after_a_loss()) < 1.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells-reopen-together.md")
 def test_it_then_never_spends_that_reserve():
     assert max(waits_after_a_loss()) < 1.4
 

@@ -95,7 +95,10 @@ class Snapshot:
     @cached_property
     def load(self) -> float:
         """The part of the pool's turns that would be taken, with one more session on each verifier."""
-        return float((self.sessions + 1) @ self.staying / max(np.floor(ROUND_S * self.turns_s) @ self.staying, 1))
+        return self.load_with(1)
+
+    def load_with(self, more: int) -> float:
+        return float((self.sessions + more) @ self.staying / max(np.floor(ROUND_S * self.turns_s) @ self.staying, 1))
 
     @cached_property
     def least_hosting_s(self) -> float:

@@ -33,7 +33,7 @@ class Guard:
         self.most_s = inf  # of prefill, that a failover has time for
         self.move_s = 0.0  # of prefill, that the planned handover would leave to do
         self.hosted = self.outgrown = False  # some sessions are on other verifiers; see `Plan`
-        self.load, self.level = 0.0, inf  # see `Snapshot` and `RateFloor`
+        self.level = inf  # see `RateFloor`
         self.roomy = False  # the cell may seat more than its own verifier could. A site must be able to manage alone.
         self._placement = placement
         self._helpers = helpers
@@ -60,6 +60,14 @@ class Guard:
     def recovery_s(self) -> float:
         """Of prefill, if this server were lost."""
         return self._placement.recovery_s + self._others_s
+
+    @property
+    def load(self) -> float:
+        """See `Snapshot`. Every verifier may have gained as many sessions since the review as this cell has."""
+        if self._latest is None:
+            return 0.0
+        pool = self._latest[1].failover.pool
+        return pool.load_with(1 + max(len(self._placement.texts) - len(pool.host), 0))
 
     def ready_for(self, successor: str, now: float) -> bool:
         """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
@@ -239,7 +247,6 @@ class Guard:
         if not (placement.prefill.needed or busy or (around.lenders and crowded)):
             helpers.follow([], now)  # with no caches, a verifier that has the turns needs no pool
             self._latest, self.inheritable_at, helpers.changed, placement.homeless = None, inf, False, False
-            self.load = 0.0
             return
         hosts = [helpers.numbered[number].name for number in set(placement.host[placement.host > HOME].tolist())]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)
@@ -297,7 +304,7 @@ class Guard:
         placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
         placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
         self._sent.append(0)
-        self.load, self.roomy = pool.load, pool.load < 1 / 2 and not around.on_site
+        self.roomy = pool.load < 1 / 2 and not around.on_site
         self.level = float(pool.load * ROUND_S * pool.turns_s[HOME]) if placement.invited else inf
         if pool.leaving.any():  # its texts count on two verifiers, and its room will soon be back
             self._restarting_until = now + LEAVE_WITHIN_S
