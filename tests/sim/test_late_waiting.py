@@ -10,6 +10,8 @@ from draftcell.protocol.peer import Wait, encode
 from draftcell.sessions import waits
 from draftcell.sessions.lines import CLOSED
 
+OVER_HALF = pytest.mark.xfail(strict=True, raises=LateError, reason="no-cache-after-a-doubt.md")
+
 
 def test_a_copy_from_six_recoveries_ago_does_not_come_back_for_a_request_that_came_too_late():
     history = Doubted()
@@ -65,9 +67,9 @@ def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_would_fill_t
     sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="no-cache-after-a-doubt.md")
-def test_so_does_one_that_only_the_missing_server_has():
-    old = {"count": 1, "prompt_bytes": 4000, "reply_tokens": 1000}
+@pytest.mark.parametrize("prompt_bytes", [4000, pytest.param(9000, marks=OVER_HALF)])
+def test_so_does_one_that_only_the_missing_server_has(prompt_bytes):
+    old = {"count": 1, "prompt_bytes": prompt_bytes, "reply_tokens": 1000}
     new = {"cell": 0, "count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}
     sim = fleet({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 0.1, "cache_tokens": 4000}, old, new)
     sim.run_for(3)

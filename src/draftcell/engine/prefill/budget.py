@@ -42,7 +42,10 @@ class CacheBudget:
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
         self._claims = Claims()
         self._cache = cache
+        self._most_unowed = int((NEW_PART - OWN_PART) * cache.whole)  # that is kept for texts which may never come
         self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
+        self._expected: dict[str, tuple[int, float]] = {}  # by phone: the most tokens of its text, and until when
+        self._awaited = 0  # the room that is kept for those
         self._line: dict[bytes, Waiting] = {}  # by session
         self._wanted = 0, -inf  # tokens and until when, for a new session here that only those claims keep out
         self._refused = 0, -inf  # the same, for the largest text that was lately refused
@@ -86,9 +89,13 @@ class CacheBudget:
         self._claims.note(cell, Claim(tokens, *more), now)
         return self._claims.beside(cell)
 
+    def expect(self, phone: str, most: int, until: float) -> None:
+        """Keep room for a reply whose length is not known. That is a phone's word, so newcomers keep their part."""
+        self._expected[phone] = most, until
+
     def owed(self, but: int, now: float) -> int:
-        """To all cells but that one."""
-        return self._claims.owed(now, but) if self._cache.whole else 0
+        """To all cells but that one, or to replies that are expected."""
+        return max(self._claims.owed(now, but), self._awaited) if self._cache.whole else 0
 
     def most_sessions(self, now: float) -> float:
         """With more, this verifier would prefill too slowly for a neighbour's failover."""
@@ -130,6 +137,8 @@ class CacheBudget:
         self.peak, self.may_grow = self._forecast(now)
         self._line = {key: each for key, each in self._line.items() if each.until > now}
         self._claims.expire(now)
+        self._expected = {phone: each for phone, each in self._expected.items() if each[1] > now}
+        self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed)
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
@@ -137,8 +146,8 @@ class CacheBudget:
 
     def _claimed(self, now: float) -> int:
         """Room for a refused text is not owed. An empty cache keeps none, or two would wait for each other."""
-        hoped = min(self._claims.first_hope(now), int((NEW_PART - OWN_PART) * self._cache.whole)) if self.peak else 0
-        return max(self._claims.owed(now), hoped)
+        hoped = min(self._claims.first_hope(now), self._most_unowed) if self.peak else 0
+        return max(self._claims.owed(now), hoped, self._awaited)
 
     def _ahead(self, place: tuple[float, float]) -> int:
         return max((each.tokens for each in self._line.values() if each.place < place), default=0)

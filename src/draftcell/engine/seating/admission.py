@@ -60,10 +60,14 @@ class Admission:
     def note_staff(self, phone: str, now: float) -> None:
         self._staff[phone] = now + STAFF_KEPT_S
 
+    def expect(self, phone: str, until: float) -> None:
+        """Newcomers leave a seat for it."""
+        self._resuming[phone] = until
+
     def resume(self, phone: str, others: int, now: float) -> Refusal | None:
         """For a phone without a seat. `others` is the number of seats that other phones hold."""
         if others >= self._capacity.for_resumes():
-            self._resuming[phone] = now + LINE_KEPT_S
+            self.expect(phone, now + LINE_KEPT_S)
             return RETRY_RESUME_S, Limit.RESUMES.value
         self._resuming.pop(phone, None)
         return None

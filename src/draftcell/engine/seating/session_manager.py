@@ -637,7 +637,7 @@ class SessionManager:
     ) -> None:
         """The phone is told of a doubt only once its request is saved. It may be `there`, in another cell's term."""
         self._doubt.hold(connection.phone, resume, now)
-        self._keep_room(connection.phone, resume.session, now)
+        self._keep_room(connection.phone, resume, now)
         retry_s, reason = doubted(connection.phone, now)
         may_vouch = there is not None and resume.vouch_there != there[-1]
         connection.account.refused(HEARTBEAT_S if may_vouch else retry_s, now)
@@ -647,9 +647,12 @@ class SessionManager:
             answer = Doubted(resume.ticket, reason=reason, term=there)
         self._scheduler.outbox.post(connection, answer)
 
-    def _keep_room(self, phone: str, name: bytes, now: float) -> None:
+    def _keep_room(self, phone: str, resume: Resume, now: float) -> None:
         """A reply that waits in doubt keeps its seat and cache while its phone asks, or newcomers would take them."""
-        seats, placement, session = self._seats, self._scheduler.placement, self._table.owned(phone, name)
+        seats, placement, session = self._seats, self._scheduler.placement, self._table.owned(phone, resume.session)
+        if session is None and resume.position:  # only the missing server may have it
+            self._admission.expect(phone, now + PROMISED_RESUME_S)
+            self._prefill.budget.expect(phone, self._scheduler.verifier.context_tokens, now + PROMISED_RESUME_S)
         if session is None or session.finish or session.left or not session.tokens:
             return
         if phone not in seats.by_phone:
