@@ -17,10 +17,12 @@ def known(name, broken):
     return pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(ViolationError, match=broken), reason=f"{name}.md")
 
 
-@known("train-into-a-full-cell", "fair .* under 0.1% of the uplink")
-def test_more_than_a_thousand_phones_each_have_their_share():
+@pytest.mark.parametrize(
+    "count", [60, 150, pytest.param(200, marks=known("train-into-a-full-cell", "fair .* under 0.1% of the uplink"))]
+)
+def test_more_than_a_thousand_phones_each_have_their_share(count):
     riders = LONG | {"join_s": [0, 1]}
-    train, full = riders | {"count": 60, "move_s": 3}, riders | {"cell": 1, "count": 970}
+    train, full = riders | {"count": count, "move_s": 3}, riders | {"cell": 1, "count": 970}
     sim = fleet({"max_batch": 600, "fixed_ms": 400}, train, full)
     sim.run_for(4)
     sim.conclude()

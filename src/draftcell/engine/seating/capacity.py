@@ -22,6 +22,7 @@ from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_WAIT_S
 from draftcell.settings import Fleet
 
 KEPT_BACK = 50  # one seat in this many, for riders who come from other cells
+TRAIN = 150  # such riders, for whom shares are kept too. A neighbour can lend turns, but no uplink.
 MARGIN_S = (1 - TURNS_PART) * RESERVE_S  # a batch this near its end is as good as over
 FEW = 16  # sessions, which cost a process little more than its ticks do, and by whose turns it is measured
 
@@ -104,13 +105,14 @@ class Capacity:
         shared = after_loss if lend else calm - self._hosted()
         seats = min(min(calm, int(after_loss * part)) + self._borrowed() * lend, shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats, self.by_cpu())
-        return max(seats - seats // KEPT_BACK if cells > 1 else seats, int(not elsewhere))
+        return max(min(seats - seats // KEPT_BACK, MAX_ADMITTED - TRAIN) if cells > 1 else seats, int(not elsewhere))
 
     def limit(self, seats: int) -> Limit:
         """Which test leaves no room beside so many."""
         cost, controller = self._cost, self._controller
         by_cpu = self.by_cpu() * (sessions(cost) == _by_verifier(cost, after_loss=False, resuming=False))
-        tests = {Limit.UPLINK: controller.reserves.most_seats, Limit.FLOOR: controller.floor.seats, Limit.CPU: by_cpu}
+        shares = min(controller.reserves.most_seats, MAX_ADMITTED - TRAIN * (self._fleet()[1] > 1))
+        tests = {Limit.UPLINK: shares, Limit.FLOOR: controller.floor.seats, Limit.CPU: by_cpu}
         return next((limit for limit, most in tests.items() if seats >= most - most // KEPT_BACK), Limit.TURNS)
 
     def overfull(self, seats: int) -> bool:
