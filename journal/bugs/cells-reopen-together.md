@@ -1,6 +1,6 @@
-# A full fleet now and then spends its reserve on newcomers
+# A full fleet now and then spent its reserve on newcomers
 
-State: open
+State: fixed
 
 Found by: a test that failed when a message between servers grew by one byte
 
@@ -11,8 +11,23 @@ No wait came near the 2 s. The test had looked at one span of one seed.
 
 ## What caused it
 
-It was not traced. Several of those spans end with about 175 running replies, where others have 165, so the cells probably admit into the same room before they hear of each other.
+The pool's load was read only at a review. A cell that saw room for one session went on admitting until the next, and one took 15 in a second. Other cells could do so at the same moment, which had been the first guess.
+
+## The fix
+
+Between reviews, a cell supposes that every verifier has gained as many sessions as it has itself (`Guard.load`).
+
+## What it cost
+
+These are three simulated seeds, from 10 to 55 s after the loss.
+
+| | Spans over 1.4 s, of 27 | Tokens/s | Refusals a run |
+| --- | --- | --- | --- |
+| Before | 4 | 400 | 3,195 |
+| After | 1 | 397 | 3,332 |
+
+The one that is left is a run's first, 10 to 15 s after the loss, at 1.45 s both before and after. It was not traced.
 
 ## The test
 
-`test_it_then_never_spends_that_reserve` in `tests/sim/test_full_heirs.py` holds nine spans to the old limit, and is expected to fail. The test before it holds their median to that limit.
+`test_it_then_never_spends_that_reserve` in `tests/sim/test_full_heirs.py`.

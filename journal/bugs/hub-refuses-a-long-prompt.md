@@ -1,6 +1,6 @@
-# On servers with workers, one running reply makes a cell refuse a long prompt
+# On servers with workers, one running reply made a cell refuse a long prompt
 
-State: open
+State: fixed
 
 Found by: a tester of [the fix for long replies](no-room-for-a-long-reply.md), at 7cdad88e. That fix caused it.
 
@@ -11,12 +11,17 @@ Three servers had three workers each and caches of 8,000 tokens, and one rider w
 
 ## What caused it
 
-A long text must now fit whole on one heir, and an heir's worker has only its part of the cache until a cell claims more. `CacheBudget.to_claim` claims room for a refused text only while the cache is empty. The cause is from reading, and the two controls agree with it.
+A long text must now fit whole on one heir, and an heir's worker has only its part of the cache until a cell claims more. A cell claimed room for a refused text only while its cache was empty.
 
-## What is left to try
+## The fix
 
-`Warm` has one claim, and a flag that says whether it is only hoped for. With two numbers, a busy cell could claim for its texts and hope for a refused one. Hopes have already made cells shut each other once, so this needs a sweep of `chaos`, and it was found too late for one.
+`Warm` has two numbers: the claim for the texts that there are, and the hope of more, for one that was refused. An heir's worker asks its hub for both, and gets the hope only after every worker's claims.
+A busy cell's hope keeps none of the heir's own riders out, since hopes once made cells shut each other. So servers with no workers behave as before.
+
+## What it cost
+
+It was measured only [with the other changes to claims](no-room-for-a-long-reply.md#several-cells-and-one-heir).
 
 ## The test
 
-`test_one_is_admitted_beside_a_short_reply` in `tests/sim/test_long_texts.py` is expected to fail with workers.
+`test_one_is_admitted_beside_a_short_reply` in `tests/sim/test_long_texts.py`.

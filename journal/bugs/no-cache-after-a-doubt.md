@@ -21,10 +21,16 @@ This had been rejected, as it refuses new riders for as long as a server stays d
 
 Each waiting phone keeps out as many newcomers as it would if it were served. In the test, one of four is admitted during the doubt, where at least three were. A cell with no doubt pays nothing.
 
+## A reply that only the missing server has
+
+The cell cannot know its size, and at first kept nothing for it. While its phone asks, it now keeps a seat, and as much of the cache as the model's context, up to 45% of the cache for all such phones.
+With the 7% that is always kept for resumes, such replies go on at once if together they need at most 52%. In the test, newcomers then have 1,800 tokens of 4,000, where they had 3,600.
+
 ## What is left
 
-If only the missing server has the reply, the cell cannot know its size, since a resume does not say. It keeps no room, so that reply can still wait for the cache. The rest of a longer copy needs no more room than is kept. Time ran out before a resume could be made to name its size.
+Replies that need more than that can still wait, as can one whose phone first asks after newcomers have filled the cache.
+Keeping the whole cache would mend the first, but one phone that named a session which never existed could then shut the cell for the whole doubt. Until the missing server answers, nothing tells that phone from a true one.
 
 ## The tests
 
-The last two in `tests/sim/test_late_waiting.py`. The second is expected to fail.
+The last two in `tests/sim/test_late_waiting.py`. The case of a text that fills four fifths of the cache is expected to fail.

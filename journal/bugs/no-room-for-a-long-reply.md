@@ -1,6 +1,6 @@
 # A long reply was admitted although no other server had room for it
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of failovers, at 8abbf692
 
@@ -36,14 +36,24 @@ Three simulated cells of 8 riders on caches of 4,000 tokens gave 184 tokens/s wi
 - An empty cell claimed room for a text that it had refused. That shut a smaller heir altogether, and empty cells could keep each other shut for ever. Such a claim is now marked. It takes at most 45% of the heir's own cache, and none of an empty one.
 - A drain with no lender then took over 30 s in one test. It had always let newcomers in as soon as its move just fitted, and then had to shed them. It now waits for a margin.
 
-## What is left
+## Several cells and one heir
 
-A tester of the fix gave one server two cells and a cache of 8,000 tokens, and its heirs 4,400 and 2,400. Each cell admitted a text of 3,150. After the kill, one waited 20 to 24 s, in three runs of three. 8abbf692 does the same.
-`room_of` packs only its own cell's texts, and an heir keeps only the largest claim, although one loss takes both cells. Claims could be summed by server first.
-In the simulator, one cell of that fleet also admits both texts if they come within 1 s. That was not traced.
+A tester of that fix gave one server two cells and a cache of 8,000 tokens, and its heirs 4,400 and 2,400. Each cell admitted a text of 3,150. After the kill, one waited 20 to 24 s, in three runs of three. 8abbf692 does the same.
+Variants of that fleet in the simulator showed three more ways to spend an heir's room twice.
 
-The fix also made [hubs refuse long prompts](hub-refuses-a-long-prompt.md).
+| Cause | Fix |
+| --- | --- |
+| An heir kept only the largest claim, though one loss takes all of a server's cells | Each cell says what each server's loss would bring of its own texts. The heir adds those up by server, and tells each cell of the others' part (`engine/prefill/claims.py`). |
+| A hub's workers each counted on all of a plain heir's room, for short texts too | The same |
+| "Long" went by the primary's cache, so one of 100,000 tokens packed nothing for small heirs | It goes by the largest heir's cache, if that is smaller |
+| Another cell's guests took the room that an heir was keeping. Of 3,100 tokens, 1,232 were left. | A helper says what it owes, and no session starts or moves there into that room by choice. A drain or a failover still may. |
+
+A newcomer's claim now goes out with the question that confirms it. If the answer turns the cell to another heir, it asks again, since a third cell may have turned there too.
+
+COSTLINE
+
+The first fix had also made [hubs refuse long prompts](hub-refuses-a-long-prompt.md).
 
 ## The tests
 
-`tests/sim/test_long_texts.py`, where the case of two cells is expected to fail.
+`tests/sim/test_long_texts.py`.

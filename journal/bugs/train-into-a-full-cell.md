@@ -33,12 +33,17 @@ No message changed. An old cell on the last release offers no help without a cac
 The old station refuses newcomers until the replies that it still checks have ended. The new cell is overfull meanwhile, so if the old verifier is lost or drained then, all of its phones share a longer round,
 which can pass 2 s. Before, only the riders who had been refused waited.
 
+## Shares for a train
+
+A cell kept one seat in fifty for riders from other cells, so the 21st to move into a cell of 980 had no share. A neighbour can lend turns, but no uplink. So a cell of a fleet now admits newcomers only up to 850 phones.
+That costs a cell of 980 13% of its seats, and one of 800 nothing. Its goodput was not measured. A fleet of one cell still seats 1,000.
+
 ## What is left
 
 Both are in `tests/sim/test_limits_of_time.py`, and are expected to fail.
 
-- **Past 1,000 phones.** 1,001 shares of 0.1% are more than the uplink. One seat in fifty is kept for riders from other cells, so the 21st to move into a full cell gets tokens, but has no share until a seat comes free.
-  Past 1,200 a rider gets no seat. Keeping room for a whole train would mean refusing that many riders all day.
+- **A train of over 150 riders in mid-reply.** 1,001 shares of 0.1% are more than the uplink, so any reserve has a train that is too large. The 151st to move into a full cell gets tokens, but has no share until a seat comes free.
+  Past 1,200 a rider gets no seat. Where weak phones have taken the uplink, only one seat in fifty is kept.
 - **No verifier that may help has turns.** A verifier gives `max_batch` x 2 s / its batch time sessions a turn within 2 s, and the limit is nine tenths of that. Without lending only two verifiers may check a reply: its cell's,
   and the one where it began. Once those are full, or the second has been lost, seating one more would make everyone late, so it waits.
   Lending, which is the default, moves that limit to the whole pool.

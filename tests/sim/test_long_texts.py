@@ -131,3 +131,10 @@ def test_another_cells_guests_do_not_take_the_room_of_its_only_heir():
         sim.run_to(at_s)
         assert sim.machines["s1"].node.resources.prefill.budget.room > 3100
     assert flowing(sim) > {0}
+
+
+def test_an_empty_cells_rider_goes_ahead_of_a_busy_cells_line(monkeypatch):
+    busy = LONG | {"cell": 0, "count": 6, "join_s": 3, "reply_tokens": 1400}
+    sim = two_cells([busy, {"cell": 1, "count": 1, "join_s": 6}], (4000, 8000, 8000), False, 0, monkeypatch)
+    sim.run_to(6)
+    assert events(sim, "refuse") and 6 in flowing(sim)

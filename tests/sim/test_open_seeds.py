@@ -19,7 +19,6 @@ def test_these_fleets_keep_their_times(seeds):
             raise LateError(failure.what)
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="hub-passes-a-cell-over.md")
 def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
     """A full cache is no excuse here, since the hub's other cells filled it after this one had asked."""
     monkeypatch.setattr("draftcell.lab.check.refusals.Refusals.refused", lambda *_: None)
