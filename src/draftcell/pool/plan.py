@@ -12,7 +12,7 @@ from draftcell.pool.copies import LEAVE_WITHIN_S, Copies
 from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, MOVE_S, failover_s, most_sessions
 from draftcell.pool.hosts import Move, level, rehost
 from draftcell.pool.risks import Risk
-from draftcell.pool.room import Room, room_of
+from draftcell.pool.room import Room, Text, room_of
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import STATUS_EVERY_S
@@ -81,7 +81,8 @@ def make_plan(before: Snapshot) -> Plan:
     fast = {row for row in fast if lost[row].pressing and pool.may_host[row] and not pool.leaving.any()}
     placed, free = {move.column for move in moves}, safe & ((pool.urgent == 0) | (pool.rows == HOME))
     orders, room = copies.orders, room_of(pool, heirs)
-    moves += _with_room(pool, room, [each for each in level(pool, free) if each.column not in placed])
+    sooner = [each for each in level(pool, free) if each.column not in placed]
+    moves += _with_room(pool, room, sooner) if pool.caches else sooner
     plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
@@ -95,13 +96,11 @@ def make_plan(before: Snapshot) -> Plan:
 
 def _with_room(pool: Snapshot, room: Room, moves: list[Move]) -> Iterator[Move]:
     """A move that only makes turns come sooner may take no room that is kept for a loss."""
-    if not moves:
-        return
-    kept = np.maximum([stock.owed for stock in pool.stocks], room.claims(0, pool.room))
-    left = np.where(kept > 0, pool.room - kept, inf)
     for move in moves:
-        if (needs := pool.whole[move.column] + pool.to_come[move.column]) <= left[move.row]:
-            left[move.row] -= needs
+        owed, column = pool.stocks[move.row].owed, move.column
+        after = room.moving(Text(int(pool.whole[column]), int(pool.to_come[column]), int(pool.host[column])), move.row)
+        if (not owed or after.rooms[move.row] >= owed) and (after.fits or not room.fits):
+            room = after
             yield move
 
 

@@ -50,6 +50,13 @@ class Room:
         own = self.own + text.most * (text.host == HOME)
         return replace(self, rooms=rooms, own=own, texts=self.texts + (text,) * (text.most > self.short))
 
+    def moving(self, text: Text, row: int) -> "Room":
+        texts = list(self.texts)
+        if text in texts:
+            texts.remove(text)
+        rooms = self.rooms + text.most * (np.arange(len(self.rooms)) == text.host)
+        return replace(self, rooms=rooms, texts=tuple(texts)).adding(text._replace(host=row))
+
     def brought(self, tokens: int, before: Floats) -> dict[int, Floats]:
         """What each must keep for the loss of a helper, and of the primary, whose texts come to so many `tokens`.
 
