@@ -6,18 +6,18 @@ import pytest
 from simulated import events, flowing, running
 
 from draftcell.control.estimates.cost import VerifierCost
-from draftcell.engine.seating.capacity import sessions
+from draftcell.engine.seating.capacity import TRAIN, sessions
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.protocol.limits import MAX_ADMITTED
 
 LONG_REPLIES = {"reply_tokens": 3000, "join_s": [0, 2]}
 
 
-@pytest.mark.parametrize("riders", [20, 120])
+@pytest.mark.parametrize("riders", [TRAIN, TRAIN + 100])
 def test_riders_who_move_into_a_full_cell_resume_at_once(riders, monkeypatch):
     groups = {"cell": 1, "count": riders + 1, **LONG_REPLIES}, {"cell": 0, "count": 1010, **LONG_REPLIES}
     sim = running(*groups, max_batch=64, fixed_ms=30, for_s=5)
-    assert MAX_ADMITTED - 25 < sim.primary().status(0).phones <= MAX_ADMITTED - 20  # a few replies end early
+    assert MAX_ADMITTED - TRAIN - 5 < sim.primary().status(0).phones <= MAX_ADMITTED - TRAIN  # a few replies end early
     replies = {phone: sim.riders[phone].phone.session for phone in range(riders)}
 
     def under_way():
@@ -30,8 +30,8 @@ def test_riders_who_move_into_a_full_cell_resume_at_once(riders, monkeypatch):
     assert flowing(sim, 2) >= under_way()
     shares = sim.stations[0].table.shares
     assert MAX_ADMITTED - 5 < len(shares) <= MAX_ADMITTED
-    assert 19 <= sum(str(phone) in shares for phone in range(riders)) < 30
-    if riders > 20:
+    assert TRAIN - 1 <= sum(str(phone) in shares for phone in range(riders)) < TRAIN + 10
+    if riders > TRAIN:
         sim.faults.inject("kill")
         sim.run_for(4)
         assert flowing(sim, 2) >= under_way()
@@ -44,7 +44,7 @@ def test_riders_who_move_into_a_full_cell_resume_at_once(riders, monkeypatch):
         sim.run_for(1)
         assert set(map(str, under_way())) <= set(sim.stations[0].table.shares)
     assert not events(sim, "error")
-    if riders <= 20:
+    if riders <= TRAIN:
         sim.conclude()
         return
     # Over 1,000 phones cannot all have 0.1%. The checker must say so, and find nothing else.
