@@ -50,7 +50,7 @@ Variants of that fleet in the simulator showed three more ways to spend an heir'
 
 A newcomer's claim now goes out with the question that confirms it. If the answer turns the cell to another heir, it asks again, since a third cell may have turned there too.
 
-COSTLINE
+What this costs in goodput has not been measured.
 
 The first fix had also made [hubs refuse long prompts](hub-refuses-a-long-prompt.md).
 
