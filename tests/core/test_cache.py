@@ -126,3 +126,15 @@ def test_what_a_run_left_in_the_cache_serves_only_the_same_reply(same):
     first, second = run.job.tokens
     run.text.tokens.extend([first, second, *run.yielded] if same else [*run.yielded, second, first])
     assert run.check(run.text)[0].cached == (13 if same else 0)
+
+
+def test_a_notice_that_is_prefilled_ahead_leaves_room_for_the_checks_of_its_batch():
+    cache = Cache(HashVerifier(ModelSettings(prefill_token_ms=1, cache_tokens=1000), World(0)))
+    due, other, notice = (cache.open(b"%d" % n, Request("x" * 1600, n, 20), array("I")) for n in range(3))
+    for text in due, other:
+        cache.prefill(text, 1000, Space(0, 6, 2000))
+        text.checked_at, text.live_until = 10.0, 100
+    notice.rank, space = Rank.NEW, Space(11, 6, 2000)
+    cache.prefill(notice, 1000 - cache.held, space)
+    assert cache.check(due, Job(due.entry.key, due.request, due.tokens, 0, []), 0, space)
+    assert not other.missing()

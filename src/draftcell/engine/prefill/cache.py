@@ -249,8 +249,12 @@ class Cache:
             text.checked_at = 0.0
 
     def _make_room(self, tokens: int, entry: Entry, text: CachedText, rank: Rank, space: Space) -> bool:
-        """For more tokens under one of the text's entries."""
-        part, holding = 1 if rank < Rank.NEEDED else WARM_PART, self._holding
+        """For more tokens under one of the text's entries.
+
+        Nothing in a batch can be dropped. So a text that no budget counts leaves room for the checks that follow it.
+        """
+        counted = rank == Rank.URGENT or (rank == Rank.NEW and space.now < text.live_until)
+        part, holding = 1 if counted else WARM_PART, self._holding
         most_held = int(part * self.limit) - self._reserved - tokens
         most_keys = self.most_keys if entry in holding else int(part * self.most_keys) - 1
         if self.held > most_held or len(holding) > most_keys:
