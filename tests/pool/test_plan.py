@@ -217,3 +217,9 @@ def test_the_copies_allow_for_two_helpers_to_be_lost_at_once(helpers, tokens):
     pool = snapshot([BUSY, *[QUIET] * helpers], [tokens] * 20, host=[1, 2] * 10)
     plan = make_plan(pool)
     assert plan.orders or Risk(pool, pool.host > 0, ~np.isin(pool.rows, [1, 2]), plan.lost[1].most_s).fits
+
+
+@pytest.mark.parametrize(("left_s", "row"), [(1.0, 0), (4.0, 1)])
+def test_a_lost_helpers_text_goes_to_a_crowded_cache_that_has_it_only_if_any_other_would_be_late(left_s, row):
+    pool = snapshot([verifier(room=300), verifier()], [2000], host=-1, lacks={(0, 0): 11}, left_s=left_s)
+    assert [move.row for move in make_plan(pool).moves] == [row]

@@ -12,7 +12,7 @@ import numpy as np
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.pool.forecast import HELPER_LOST, MOVE_S, ROUND_S, slack_s, wait_s
+from draftcell.pool.forecast import HELPER_LOST, MARGIN, MOVE_S, ROUND_S, slack_s, wait_s
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
@@ -91,7 +91,11 @@ def rehost(pool: Snapshot) -> list[Move]:
     keys = -pool.whole, nearest > pool.whole // 2, pool.left_s, ~pool.admitted
     for column in chosen[np.lexsort([key[chosen] for key in keys])].tolist():
         whole, lacks = pool.whole[column], cold[:, column]
-        full = (room < whole) + pool.overload_s(running + (pool.sessions - pool.running) * ~pool.admitted[column])
+        # A cache that has the text and may later be too full is better than a turn that is sure to be late.
+        in_time = (queued + lacks) / pool.rates <= MARGIN * pool.left_s[column]
+        needs = whole if ((room >= whole) & in_time & (favour[:, column] < np.inf)).any() else lacks
+        full = (room < (needs if loose[column] and pool.admitted[column] else whole)).astype(float)
+        full += pool.overload_s(running + (pool.sessions - pool.running) * ~pool.admitted[column])
         done_s = base_s + (queued + WORK_WEIGHT * lacks) / pool.rates + NEVER / 2 * full
         speed = pool.speeds[row := int((done_s + favour[:, column]).argmin())]
         if not loose[column]:  # it can stay. With no queue to wait in, just after a turn is the best moment to go.
