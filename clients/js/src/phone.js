@@ -83,7 +83,7 @@ export class Phone {
     const checked = checkRequest(request);
     const place = this.#places.of(checked);
     // An app's retry may still call a request new.
-    const voucher = new Voucher(isNew && !place.shown);
+    const voucher = new Voucher(isNew && !place.shown, place.terms);
     this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter, place, earlier);
     this.#session.wording = wording;
     try {

@@ -12,12 +12,13 @@ export class Places {
 
   /**
    * Its `session`, the `cell` that last admitted it, whether it has been `shown` any token, and the date it was last
-   * `servedOn`. `length` and `textHash` are of the most that the app has been given. An `unchecked` reply began again
+   * `servedOn`. `length` and `textHash` are of the most that the app has been given, which it may be `sure` of. The
+   * `terms` are those of a `Voucher`. An `unchecked` reply began again
    * without its cell's word, and has yet to repeat those tokens.
    */
   of(request) {
     const same = ({ request: other }) => `${other.seed}` === `${request.seed}` && spelled(other) === spelled(request);
-    const place = this.#latest.find(same) ?? { request, ...NOWHERE };
+    const place = this.#latest.find(same) ?? { request, ...NOWHERE, sure: false, terms: new Map() };
     this.#latest = [place, ...this.#latest.filter((other) => other !== place)].slice(0, PLACES_KEPT);
     return place;
   }

@@ -48,6 +48,8 @@ export class Session extends EventTarget {
   #acked = false;
   /** The term of another cell, which has the reply and is in doubt. */
   #doubtThere = null;
+  /** Why it was put off, while it vouches for what an earlier ask showed. */
+  #proving = null;
   #quotable = false;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
@@ -105,7 +107,7 @@ export class Session extends EventTarget {
 
   /** The session to resume. A request that is asked again has one too, if another cell has its reply. */
   get #resumed() {
-    return this.#id ?? (this.#place.cell === this.#cell ? null : this.#place.session);
+    return this.#id ?? (this.#place.cell === this.#cell && this.#proving === null ? null : this.#place.session);
   }
 
   enter(cell, links) {
@@ -163,6 +165,7 @@ export class Session extends EventTarget {
     else if (!fromPrimary) return;
     else if (message.type === "Wait") this.#wait(message);
     else if (message.type === "Refuse") this.#refuse(message);
+    else if (this.#proving !== null) this.#giveUpProof();
     else if (message.code === "missing_text") this.#askWithMore();
     else if (message.type === "Error") this.#fail(message);
   }
@@ -194,10 +197,32 @@ export class Session extends EventTarget {
   }
 
   #vouchTo(cell, epoch, doubt) {
-    const hasAll = this.#acked && !this.withheld && this.chain.final.length >= this.#hadBefore;
-    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, hasAll);
+    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, this.#hasAll || this.#proving !== null);
     if (renew) this.#ticket = this.#nextTicket();
     return vouch;
+  }
+
+  get #hasAll() {
+    return this.#acked && !this.withheld && this.chain.final.length >= this.#hadBefore;
+  }
+
+  /**
+   * A cell in doubt cannot take a repeated request's word from position 0, since the app has had more. So the phone
+   * resumes from where it had got to. The cell is then sure of the reply, and can give it all.
+   */
+  #prove(reason) {
+    const { sure, session, length, unchecked } = this.#place;
+    const known = sure && session && length > 0 && length >= this.#hadBefore && !unchecked;
+    if (this.#id || this.#proving !== null || !known || !(this.#doubtThere || this.#links.primary?.status.doubt))
+      return false;
+    [this.#proving, this.#ticket] = [reason, this.#nextTicket()];
+    return true;
+  }
+
+  /** The reply may simply have expired. */
+  #giveUpProof() {
+    [this.#proving, this.#place.sure, this.#ticket] = [null, false, this.#nextTicket()];
+    this.ask();
   }
 
   /** The app did ask, so it may. If the first reply may still exist, the app must never be shown another. */
@@ -205,6 +230,7 @@ export class Session extends EventTarget {
     const place = this.#place;
     [place.session, place.length, this.#ticket] = [null, unchecked ? place.length : 0, this.#nextTicket()];
     place.unchecked = this.withheld = place.length > 0;
+    this.#proving = null;
   }
 
   /** False, and only once, if the reply that began again turns out to be another. */
@@ -254,6 +280,7 @@ export class Session extends EventTarget {
       waited_ms: Math.min(Math.round(waitedMs), 2 ** 31 - 1),
       from_cell: cell === this.#cell ? null : cell,
       ...(final.length > 0 && { text_hash: hashOf(final) }),
+      ...(this.#proving !== null && { position: this.#place.length, text_hash: this.#place.textHash }),
       ...(this.#doubtThere && { vouch_there: this.#vouchTo(...this.#doubtThere) }),
     };
   }
@@ -265,9 +292,11 @@ export class Session extends EventTarget {
     }
     if (term && `${term}` !== `${this.#doubtThere}`) {
       this.#doubtThere = term;
+      this.#prove(reason);
       return this.ask();
     }
-    if (this.#askAt === null) return this.ask();
+    if (reason === this.#proving) return this.#giveUpProof();
+    if (this.#prove(reason) || this.#askAt === null) return this.ask();
     this.refusal = reason;
     this.#repeats = 1;
     this.wantsSpares = true;
@@ -276,6 +305,7 @@ export class Session extends EventTarget {
   #refuse({ retry_ms, reason }) {
     // The admission of another ask has overtaken this, as from the last primary.
     if (--this.#asks > 0 && this.#id) return this.ask();
+    if (this.#prove(reason)) return this.ask();
     this.#askAt = performance.now() + Math.max(retry_ms, LEAST_RETRY_MS);
     this.refusal = reason;
     this.#repeats = 0;
@@ -287,7 +317,7 @@ export class Session extends EventTarget {
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
     this.#quotable = true;
     Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
-    this.#doubtThere = null;
+    this.#doubtThere = this.#proving = null;
     this.#changed();
     if (!fromPrimary) return;
     this.#askAt = this.refusal = null;
@@ -372,7 +402,7 @@ export class Session extends EventTarget {
   end({ finish = null, error = null }) {
     const { shown } = this;
     if (shown.length > this.#place.length || (finish && finish !== "cancelled"))
-      Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown) });
+      Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown), sure: this.#hasAll });
     this.finish = finish;
     this.error = error;
     this.refusal = null;

@@ -4,10 +4,12 @@
 export class Voucher {
   #isNew;
   /** By cell: an epoch, and its terms' names. */
-  #highest = new Map();
+  #highest;
   #underTicket = new Set();
 
-  constructor(isNew) {
+  /** It adds to the `terms` of earlier asks of the same request. */
+  constructor(isNew, terms) {
+    this.#highest = terms;
     this.#isNew = isNew;
   }
 

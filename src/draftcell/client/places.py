@@ -1,7 +1,8 @@
 """Where a phone's replies are saved. No cell can find a reply that it never served, so the phone must remember."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from draftcell.client.vouching import Terms
 from draftcell.protocol.phone import Request, session_id
 
 PLACES_KEPT = 256
@@ -16,6 +17,8 @@ class Place:
     served_on: float = 0.0  # the date, which also counts time asleep
     length: int = 0  # of the most that the app has been given
     text_hash: int = 0  # of that
+    sure: bool = False  # so it is worth vouching for
+    terms: Terms = field(default_factory=dict)
     unchecked: bool = False  # it began again without its cell's word, and has yet to repeat those tokens
 
 

@@ -126,7 +126,9 @@ class Session:
         self._misses = 0
         self._retry: Timer | None = None
         self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
+        self._proving: str | None = None  # why it was put off, while it vouches for what an earlier ask showed
         self.withheld = place.unchecked
+        voucher.go_on_from(place.terms)
         if self._resumed is not None and clock.date() > place.served_on + LONGEST_RETENTION_S:
             self._start_over(unchecked=True)
 
@@ -177,6 +179,8 @@ class Session:
             self._wait(message)
         elif isinstance(message, Refuse):
             self._refuse(message)
+        elif self._proving is not None:
+            self._give_up_proof()
         elif isinstance(message, OtherModel):
             self.end(OtherModelError(message.message, message.wording, self._links.safe(message.servers)))
         elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
@@ -195,6 +199,7 @@ class Session:
     def stop(self) -> None:
         if not self.over and (len(self.shown) > self._place.length or self.finish):
             self._place.length, self._place.text_hash = len(self.tokens), hash_of(array("I", self.tokens))
+            self._place.sure = True
         self.over = True
         self._cancel_retry()
         self.draft.stop()
@@ -203,11 +208,28 @@ class Session:
     @property
     def _resumed(self) -> bytes | None:
         """The session to resume. A request that is asked again has one too, if another cell has its reply."""
-        return self.id or (None if self._place.cell == self._cell else self._place.session)
+        return self.id or (None if self._place.cell == self._cell and self._proving is None else self._place.session)
+
+    def _prove(self, reason: str) -> bool:
+        """A cell in doubt cannot take a repeated request's word from position 0, since the app has had more.
+
+        So the phone resumes from where it had got to. The cell is then sure of the reply, and can give it all.
+        """
+        place, status = self._place, self._links.primary and self._links.primary.status
+        known = place.sure and place.session and place.length and not place.unchecked
+        if self.id is None and self._proving is None and known and (self._doubt_there or (status and status.doubt)):
+            self._proving, self.ticket = reason, self._next_ticket()
+            return True
+        return False
+
+    def _give_up_proof(self) -> None:
+        """The reply may simply have expired."""
+        self._proving, self._place.sure, self.ticket = None, False, self._next_ticket()
+        self._ask()
 
     def _start_over(self, unchecked: bool) -> None:
         """The app did ask, so it may. If the first reply may still exist, the app must never be shown another."""
-        place, self.ticket = self._place, self._next_ticket()
+        place, self.ticket, self._proving = self._place, self._next_ticket(), None
         place.session, place.length = None, place.length * unchecked
         place.unchecked = self.withheld = place.length > 0
 
@@ -234,9 +256,11 @@ class Session:
         else:
             waited_s = now - self.advanced_at if self.id else max(self._clock.date() - self._place.served_on, 0)
             waited_ms = min(int(waited_s * 1000), LARGEST_COUNT)
-            text_hash = hash_of(array("I", self.tokens)) if self.tokens else None
+            position, text_hash = len(self.tokens), hash_of(array("I", self.tokens)) if self.tokens else None
+            if self._proving is not None:
+                position, text_hash = self._place.length, self._place.text_hash
             from_cell = None if self._place.cell == self._cell else self._place.cell
-            place = resumed, len(self.tokens), waited_ms, from_cell, text_hash
+            place = resumed, position, waited_ms, from_cell, text_hash
             wording = None if self.tokens else self._wording  # the first token settles a reply's model
             there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
             data = encode_resume(Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there))
@@ -263,14 +287,14 @@ class Session:
         return self._vouch_to(self._cell, status.epoch, status.doubt)
 
     def _vouch_to(self, cell: int, epoch: int, doubt: int) -> int:
-        vouch, renew = self._voucher.sending(cell, epoch, doubt, bool(self.shown))
+        vouch, renew = self._voucher.sending(cell, epoch, doubt, bool(self.shown) or self._proving is not None)
         if renew:
             self.ticket = self._next_ticket()
         return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
-        self._place.served_on, self._doubt_there = self._clock.date(), None
+        self._place.served_on, self._doubt_there, self._proving = self._clock.date(), None, None
         if by_primary:
             self._answer_by = None
             self._cancel_retry()
@@ -325,6 +349,9 @@ class Session:
         if self.id is not None and self._asks > 0:
             self._ask()  # the admission of another ask has overtaken this, as from the last primary
             return
+        if self._prove(refusal.reason):
+            self._ask()
+            return
         retry_s = max(refusal.retry_ms / 1000, LEAST_RETRY_S)
         self._cancel_retry()
         self._links.flowing = True  # it has nothing better to do than open its spare links
@@ -337,8 +364,11 @@ class Session:
             self._ask()
         elif isinstance(wait, Doubted) and wait.term != self._doubt_there:
             self._doubt_there = wait.term
+            self._prove(wait.reason)
             self._ask()
-        elif self._answer_by is None:
+        elif wait.reason == self._proving:
+            self._give_up_proof()
+        elif self._prove(wait.reason) or self._answer_by is None:
             self._ask()
         else:
             self._links.flowing, self._repeats = True, 0

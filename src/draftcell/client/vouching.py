@@ -1,13 +1,19 @@
 """When a phone may tell a cell in doubt that it was never shown more of a session than it has."""
 
+Terms = dict[int, tuple[int, set[int]]]  # by cell: the highest epoch that was asked, and its terms' names
+
 
 class Voucher:
     """Owns what one session has been sent to. A term is a cell, an epoch, and the name of its doubt or 0."""
 
     def __init__(self, new: bool) -> None:
         self._new = new
-        self._highest: dict[int, tuple[int, set[int]]] = {}  # by cell: an epoch, and its terms' names
+        self._highest: Terms = {}
         self._under_ticket: set[tuple[int, int, int]] = set()
+
+    def go_on_from(self, terms: Terms) -> None:
+        """Those of earlier asks of the same request. It adds to them."""
+        self._highest = terms
 
     def sending(self, cell: int, epoch: int, doubt: int, acked: bool) -> tuple[int, bool]:
         """The vouch for a request to that term, or 0, and whether the request needs a new ticket first.
