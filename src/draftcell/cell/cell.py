@@ -28,7 +28,7 @@ from draftcell.protocol.limits import (
     STATUS_EVERY_S,
 )
 from draftcell.protocol.peer import Condition, Member
-from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Resume, Status, encode, encode_status
+from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Resume, Status, encode, encode_status, sealing_key
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
@@ -342,8 +342,9 @@ class Cell:
         if type(message) is Alive and message.stamp is None and not message.lost:
             self._send_status(connection, now)  # the phone wants to know whether its radio works
         elif type(message) is Enquire:
-            erasures = self.context.copy.table.erasures.ids(owner(connection.phone))
-            connection.send(encode(Kept(message.serial, self._resources.fleet.retention_s, tuple(erasures))))
+            erasures = tuple(self.context.copy.table.erasures.ids(owner(connection.phone)))
+            key = sealing_key(self._resources.fleet_id, connection.phone, erasures)
+            connection.send(encode(Kept(message.serial, self._resources.fleet.retention_s, erasures, key)))
 
     def departed(self, connection: PhoneConnection) -> None:
         self.relay.end(connection)

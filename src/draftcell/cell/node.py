@@ -171,7 +171,8 @@ class Node:
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""
         self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
-        self.fleet_id, self.resources.generation = fleet, generation
+        self.fleet_id = self.resources.fleet_id = fleet
+        self.resources.generation = generation
 
     def drain(self, stopping: bool = False) -> None:
         """Move this server's work to the others. `drained` says when that is done."""

@@ -83,6 +83,7 @@ class Resources:
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
     leaving: tuple[int, float] = (0, -inf)  # the last cell that a standby was asked to take, and when
+    fleet_id: str = ""
     generation: int = 0  # see `Lineage`
     fingerprints: dict[str, str] = field(default_factory=dict)  # of the other servers' engines, as they last said
     workers: dict[str, Workers] = field(default_factory=dict)  # likewise
