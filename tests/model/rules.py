@@ -448,6 +448,9 @@ class Fleet:
             follows = ours and (not theirs or ours.moves >= theirs.moves)
         if follows and ours.left:
             if (untaken := self.untaken(source, key, ask, ours)) is not False:
+                fenced = untaken is True and theirs and theirs.left and not self.broken("untaken-unsaved")
+                if fenced and self.clear(source, key, ask._replace(vouch=None, origin=None), theirs):
+                    self.take(source, key, ask, theirs, False), self.write(source)
                 return ours if untaken is True else untaken
             if not theirs or theirs.left:
                 return ERROR

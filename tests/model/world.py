@@ -106,7 +106,7 @@ class World(Fleet):
         phone = self.phones[key := self.keys[rider]]
         term = self.term(1 - phone.cell, 0)
         row = term and self.write(term) and term.folder.rows.get(key)
-        if row and row.left and phone.home == phone.cell:
+        if row and (row.left or row.moves > 1) and phone.home == phone.cell:
             home, longest = phone.home, dict(self.judge.longest)
             self.move(rider), self.reopen(rider, 0)
             phone.home = None
