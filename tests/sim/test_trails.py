@@ -234,3 +234,34 @@ def test_a_question_that_comes_by_two_ways_gets_the_reply_by_both(monkeypatch):
         departures.asked(sender, Fetch(0, SESSION, 4, "probe", 7, clock=clock), cell.service, cell.context.clock.time())
     sim.run_for(1)
     assert sent[0] is not None and sent == [sent[0]] * 2
+
+
+def crashes_with_a_take_on_its_disk_alone(sim, shown, from_cell):
+    """Cell 0's primary, which has also made a token that nobody saw. Returns its repair."""
+    primary, tried = sim.primary(0), resume(Probe(sim), shown, from_cell)
+    copy = primary.node.copies[0]
+    others = [name for name in WEST if name != primary.name]
+    with pytest.MonkeyPatch.context() as mute:
+        send = primary.node.cells[0].context.send
+        unsent = lambda name, message: name in others and not copy.table.get(SESSION).left  # noqa: E731
+        mute.setattr(primary.node.cells[0].context, "send", lambda *each: unsent(*each) or send(*each))
+        sim.run_until(lambda: len(copy.table.get(SESSION).tokens) > len(shown) + 1, 1, "a token", step_s=0.002)
+        written = copy.written
+        sim.run_until(lambda: copy.synced > written, 1, "its disk", step_s=0.002)
+        start = sim.faults.kill(primary)
+    sim.run_for(3)
+    assert not tried.all(wire.Admit)
+    return start
+
+
+@pytest.mark.parametrize("goes_on_in", [4, 2])
+def test_a_take_that_was_never_confirmed_does_not_come_back_as_the_whole_reply(goes_on_in):
+    sim = fleet()
+    shown, last = (moved(sim)[1], 4) if goes_on_in == 4 else (never_taken(sim), 0)
+    start = crashes_with_a_take_on_its_disk_alone(sim, shown, last)
+    shown = visit(sim, goes_on_in, shown, from_cell=last)
+    start()
+    sim.run_for(10)
+    assert sim.primary(0).node.copies[0].table.get(SESSION).left
+    (again := Probe(sim)).ask(LONG)
+    assert again.wait_for(wire.Ack).tokens[: len(shown)] == shown

@@ -16,7 +16,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from draftcell.cell.service import Resources, Service
-from draftcell.engine.seating.trail import Fate, fate
+from draftcell.engine.seating.trail import Fate, fate, fence
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Taken
 from draftcell.protocol.phone import Resume
@@ -73,14 +73,20 @@ class Departures:
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
+            if answer.untaken and session and fetch.after and fence(primary, session, fetch.after):
+                service.scheduler.touch(session)
         elif session is None:
             answer.doubted = term if notice and service.session_manager.board.unsure else None
         else:
+            if not notice:
+                primary.doubt.clear(session)
             left = session.left
             again = left and left.question == (fetch.for_cell, fetch.clock, fetch.migration)
             if left not in (None, fetch.untaken) and not again:  # a question may come by several ways
                 answer.left = session.left
             else:
+                if left and not again:
+                    fence(primary, session, left)
                 answer.piece = replace(session.piece(0), touched=0, rank=(0, 0), left=None)  # those are this cell's
                 if not (notice or again):
                     service.session_manager.moved_away(fetch.phone, fetch.session, now)
@@ -88,8 +94,6 @@ class Departures:
                     rank = session.rank = primary.next_rank(session.rank)
                     copy = session.moves, len(session.tokens), rank
                     session.left = Departure(fetch.for_cell, fetch.clock, *copy, fetch.migration, fetch.had)
-            if not notice:
-                primary.doubt.clear(session)
             service.scheduler.touch(session)
         return answer
 

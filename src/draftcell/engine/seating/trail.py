@@ -18,6 +18,7 @@ from draftcell.protocol.phone import Resume
 from draftcell.replication.primary import Primary
 from draftcell.sessions import lines, waits
 from draftcell.sessions.erasures import owner
+from draftcell.sessions.session import Session
 
 
 class Fate(Enum):
@@ -38,7 +39,8 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure) -> Fate
     copy = table.owned(phone, request.session)
     if primary.unanswered.get(left.migration) == left.stamp:
         return Fate.UNTAKEN
-    if copy is not None and copy.moves > left.moves and (copy.moves > left.had or len(copy.tokens) >= left.length):
+    moves = (copy.left or copy).moves if copy else 0  # without any that `fence` has added
+    if copy is not None and moves > left.moves and (moves > left.had or len(copy.tokens) >= left.length):
         return Fate.TAKEN
     cleared = request.position <= left.length and (request.vouch == doubt.name or not doubt.left_s)
     if doubt.missing and lines.line_of(left.stamp) != table.line and not cleared:
@@ -49,3 +51,14 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure) -> Fate
     if not (lines.expired(left.stamp, marks) and (left.taken or primary.taken.get(left.migration) == left.stamp)):
         return Fate.UNTAKEN
     return Fate.EXPIRED if copy is None or copy.left else Fate.TAKEN
+
+
+def fence(primary: Primary, copy: Session, untaken: Departure) -> bool:
+    """This cell lets the reply go on elsewhere, since nobody took it. True if its copy must be saved again.
+
+    An earlier primary may have taken it on its own disk alone. The departure here must win when that disk returns.
+    """
+    if copy.left is None or not primary.doubt.whole(copy):
+        return False
+    copy.moves, copy.rank = max(copy.moves, untaken.moves) + 1, primary.next_rank(copy.rank)
+    return True
