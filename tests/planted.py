@@ -65,7 +65,7 @@ BUGS = {
     ],
     "a takeover by a standby that has restarted": [TAKES_OVER_UNLISTED],
     "a standby that is listed before it is awaited": [
-        (Primary.release, "membership.binding, joining", "[membership.record], []")
+        (Primary.release, "self._binding(), joining", "[membership.record], []")
     ],
     "a swap that timed out is taken not to land": [
         (Membership._failed, "self._retry_at =", "self.possible = [self.record]; self._retry_at =")

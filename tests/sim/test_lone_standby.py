@@ -1,7 +1,11 @@
 """A fleet of three has lost one standby, so its record lists only the other."""
 
 import pytest
-from simulated import flowing, running
+from sim.test_doubt import reaches_the_mark
+from simulated import LONG, Probe, doubts, flowing, running
+
+from draftcell.protocol.peer import Member, Record
+from draftcell.replication.cover import Cover
 
 
 def without_s1():
@@ -11,14 +15,56 @@ def without_s1():
     return sim, start
 
 
-@pytest.mark.xfail(strict=True, reason="only-listed-standby-fails-without-the-store.md")
-def test_one_that_returns_while_the_store_is_down_stands_in_for_the_other():
+def covered(servers=3):
+    """s1 returns while the store is down. Returns the fleet, and the store's repair."""
+    sim = running(2, servers=servers)
+    starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s1", "s3")[: servers - 2]]
+    sim.run_for(3)
+    assert sim.record(0).lone
+    sim.store.swap_late = lambda *swap: None
+    mend = sim.store.stop()
+    starts[0]()
+    sim.run_for(8)
+    return sim, mend
+
+
+@pytest.mark.parametrize("servers", [3, 4])
+@pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
+def test_one_that_returns_while_the_store_is_down_stands_in_for_the_other(fault, servers):
+    sim, mend = covered(servers)
+    sim.faults.inject(fault, sim.machines["s2"])
+    assert len(flowing(sim)) == 2
+    mend()
+    assert len(flowing(sim, 5)) == 2 and sim.record(0).names == ["s0", "s1"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "wipe"])
+def test_the_one_that_was_skipped_does_not_take_over_on_its_own_copy(fault):
+    """Only the primary has lost the store, so that standby has no reason to doubt the record."""
     sim, start = without_s1()
-    sim.store.stop()
+    sim.run_for(3)
+    sim.store.swap_late = lambda *swap: None
+    sim.faults.cut_from_records(sim.machines["s0"])
     start()
     sim.run_for(8)
-    sim.faults.inject("kill", sim.machines["s2"])
-    assert len(flowing(sim)) == 2
+    heal = sim.faults.inject("partition", sim.machines["s2"])
+    (probe := Probe(sim)).ask(LONG)
+    sim.run_for(1)
+    probe.link.close()
+    start = sim.faults.inject("kill", sim.machines["s0"])
+    sim.faults.inject(fault, sim.machines["s1"])()
+    heal()
+    if fault == "wipe":
+        doubts(sim, "s0")
+    sim.run_for(2)
+    start()
+    reaches_the_mark(sim, probe)
+
+
+def test_a_standby_whose_claim_may_yet_land_agrees_to_nothing():
+    cover, record = Cover(), Record(1, 2, Member("a", 1), (Member("c", 1),))
+    cover.claimed = 3
+    assert cover.agree(record, Member("b", 1)) is None and cover.read(record) == record
 
 
 def test_the_other_takes_over_with_no_doubt():

@@ -102,6 +102,16 @@ class Record(Struct, frozen=True, gc=False):
         return list(dict.fromkeys([*self.names, *reserve, *self.unmerged]))
 
     @property
+    def lone(self) -> bool:
+        """It has one standby and no reserve, so acks may come to rest on any candidate (`replication.cover`)."""
+        return not (self.skips or self.quorum or self.site) and len(self.standbys) == 1
+
+    @property
+    def savers(self) -> list[str]:
+        """The servers that acks may have rested on."""
+        return [*self.holders, *(self.candidates if self.lone else ())]
+
+    @property
     def all_candidates(self) -> list[str]:
         """Its candidates, present and former."""
         return [*self.candidates, *(name for name, _ in self.former)]
@@ -328,6 +338,7 @@ class Write(Step):
     early: bool = False  # acks may rest on this write, although the standby has yet to get the archive
     barred: dict[Member, Serial] = {}  # standbys, each with the last version that a lost claim of its could have
     earlier: Count = 0  # writes whose pieces come first in this one, and which were not sent by themselves
+    cover: Member | None = None  # a reserve that the record cannot name (`replication.cover`)
 
     @property
     def plain(self) -> bool:
@@ -341,6 +352,7 @@ class Confirm(Step):
     sent_at: Seconds
     condition: Condition
     doubted_version: int = 0  # of the record, which it must see change before it could take over
+    covered_version: int = 0  # of the record, whose `Write.cover` it has agreed to
 
 
 class Decline(Step):

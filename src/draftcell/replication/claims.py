@@ -68,6 +68,7 @@ class Poll:
     elsewhere: tuple[str, ...] = ()  # servers that have told a `blank` recovery that they know the cell
     enquiring: tuple[str, ...] = ()  # those that it still gives time to answer
     in_fleet: Callable[[str], bool] = bool
+    covered: Callable[[Record], Record] = replace  # as this process has agreed to read it (`cover`)
 
     @property
     def records(self) -> list[Record]:
@@ -184,6 +185,7 @@ def decide(poll: Poll) -> Claim | str:
         return _found(poll)
     if poll.stored is None and poll.gone is None:
         return "the cell record is missing; run `draftcell recover`"
+    record = poll.covered(record)
     # A primary that stood aside for its disk would take the cell back before any restarted server could recover it.
     aside = poll.me == record.primary and poll.me not in poll.writing
     counted_on = poll.unheard if record.unmerged else poll.silent(record.holders)
@@ -337,7 +339,7 @@ def _following(poll: Poll, last: Record, new: Record) -> Record:
 def _latest_notice(poll: Poll, claimed: Record, in_doubt: bool) -> Rank:
     """An emptied or spoilt disk may have shared any notice with the missing server, as may each of a new cell's."""
     empty = {member.name for member, each in poll.answers.items() if each.spoilt or not (each.whole or each.damaged)}
-    emptied = poll.record is None or not empty.isdisjoint(poll.record.holders)
+    emptied = poll.record is None or not empty.isdisjoint(poll.record.savers)
     known = (record.notice for record in (poll.record, poll.stored) if record)
     return max([(claimed.term, 0) if in_doubt and emptied else (0, 0), *known])
 

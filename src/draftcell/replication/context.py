@@ -7,6 +7,7 @@ from math import inf
 
 from draftcell.ports import Clock, Records
 from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
+from draftcell.replication.cover import Cover
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.silence import Silence
 from draftcell.replication.stored_record import StoredRecord
@@ -42,6 +43,7 @@ class Context:
     taken: dict[int, int] = field(default_factory=dict)  # and those whose replies it took
     sought: dict[Sought, float] = field(default_factory=dict)  # for the record store, with when each last came
     silence: Silence = field(default_factory=Silence)
+    cover: Cover = field(default_factory=Cover)
     differences: int = 0  # times that this process, as the primary, found two texts for one session
     rival: Record | None = None  # the last that deposed this process. Only one server may know it.
     stored: StoredRecord = field(init=False)

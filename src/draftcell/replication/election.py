@@ -213,6 +213,7 @@ class Election:
             date_s=context.clock.date(),
             cell_site=context.site,
             in_fleet=context.in_fleet,
+            covered=context.cover.read,
             tardy=tuple(name for name, took_s in self._took_s.items() if took_s > tardy_s),
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
@@ -267,6 +268,7 @@ class Election:
             self.claiming, self._refusal = False, self.waiting_for
 
         self._busy = self.claiming = True
+        self._context.cover.claimed = max(self._context.cover.claimed, claim.record.epoch)
         self._context.stored.swap(claim.record, answered, refused)
 
     def _failed(self, reason: str) -> None:

@@ -91,7 +91,7 @@ class Inheritance:
         further = [note.progress for note in notes.values() if note.passed(found) and not self._vouched]
         epoch, _ = max([self._furthest, *further])
         last = {name for name, note in notes.items() if note.knew(found) and note.progress[0] == epoch}
-        if (further and not left_out) or (last and len(set(record.holders) - last) < 2):
+        if (further and not left_out) or (last and len(set(record.savers) - last) < 2):
             self._context.log("the cell was out of the fleet file for too long, so the sessions that are left expire")
             table.meet(run_out(table.lines))
             return True

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from draftcell.errors import BrokenPromiseError
 from draftcell.protocol import peer
 from draftcell.protocol.limits import PROMISED_RESUME_S
-from draftcell.protocol.peer import Member, Piece, Rank
+from draftcell.protocol.peer import Member, Piece, Rank, Record
 from draftcell.protocol.phone import Resume
 from draftcell.replication import quorum
 from draftcell.replication.ageing import Ageing
@@ -234,7 +234,7 @@ class Primary:
         self._retention = max(self._retention, *(each.retention for each in conditions if each))
         self._count(now)
         to_merge = [*self.census.to_merge, *self._inheritance.awaited, *self.former.to_merge(now)]
-        self.in_sync.muster(now, self.membership.binding, to_merge)
+        self.in_sync.muster(now, self._binding(), to_merge)
         awaited = [member.name for member in self.membership.bound if member.name not in self.in_sync.late]
         self.round_trip_s = self._context.longest_round_trip_s(awaited)
         self._streams.tick(now, self.membership.record, self._deaf(now))
@@ -416,17 +416,35 @@ class Primary:
         if self.doubt.missing and not all(record.unmerged for record in membership.binding):
             return  # a successor would not know of the doubt
         joining, late = self.in_sync.joining, self.in_sync.late
-        confirmed = quorum.confirmed(followers, membership.binding, joining, late, self.site.slow())
+        confirmed = quorum.confirmed(followers, self._binding(), joining, late, self.site.slow())
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
             self.released, self.fresh_at, _, release, _, self._barred = held.popleft()
             if release is not None:
                 release()
 
+    def _binding(self) -> list[Record]:
+        """The records that acks must honour, with any `cover` that their standby has agreed to."""
+
+        def agreed(record: Record) -> bool:
+            follower = self.in_sync.followers.get(record.standbys[0].name)
+            return follower is not None and follower.covered == (record.standbys[0], record.version)
+
+        read = self._context.cover.read
+        return [read(each) if each.lone and agreed(each) else each for each in self.membership.binding]
+
+    def _seek_cover(self) -> None:
+        record, in_sync = self.membership.record, self.in_sync
+        for name in record.candidates if record.lone and self.membership.trouble else ():
+            follower = in_sync.followers.get(name)
+            if follower and follower.member and follower.confirming and name not in (*record.names, *in_sync.late):
+                self._context.cover.agree(record, follower.member)
+
     def may_count_on(self, name: str) -> bool:
         """A record that has landed or may yet land names that server, or the next one could."""
         follower = self.in_sync.followers.get(name)
         fed = follower is not None and (follower.fed or follower.stage >= Stage.FILLED)
-        return fed or name in self.in_sync.to_merge or any(name in each.holders for each in self.membership.possible)
+        records = map(self._context.cover.read, self.membership.possible)
+        return fed or name in self.in_sync.to_merge or any(name in each.holders for each in records)
 
     def stuck(self, now: float) -> bool:
         """It can neither commit nor change its standbys. It then counts as lost, so that those who can may go on."""
@@ -439,23 +457,25 @@ class Primary:
     def _steer(self, now: float) -> None:
         membership, in_sync, site = self.membership, self.in_sync, self.site
         admitted = {name: follower for name, follower in in_sync.followers.items() if site.admits(follower)}
-        self._unadmitted_at = quorum.admit_stand_ins(admitted, membership.binding, self.census.taken_at)
+        self._unadmitted_at = quorum.admit_stand_ins(admitted, self._binding(), self.census.taken_at)
         self.release()
         wanted = in_sync.choose(membership.record, membership.bound, self.released, site.admits)
         if wanted and site.needed and not any(member.name in site.needed for member in wanted.standbys):
             wanted = None
         wanted = wanted and replace(wanted, site=site.to_name(wanted.standbys), retention=self._retention)
         if self._inheritance.complete and not self.doubt.recorded:
-            wanted = wanted or membership.record
+            wanted = wanted or self._context.cover.read(membership.record)
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
+        covered = self._context.cover.reserve(membership.record) is not None  # which only a new version ends
         still_open = lines.still_open(self.table.lines)
         wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found, open_lines=still_open)
         wanted = wanted and self.former.named_in(replace(wanted, notice=self.notice.latest), membership.record)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
-        membership.steer(now, wanted if may_swap else None, again=doubted)
+        membership.steer(now, wanted if may_swap else None, again=doubted or covered)
+        self._seek_cover()
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]
         skipped = late if membership.trouble and self.held_s(now) < HEARTBEAT_S else self._skipped if late else []
         if skipped and skipped != self._skipped:

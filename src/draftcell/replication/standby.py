@@ -171,6 +171,8 @@ class Standby:
             self._condition = write.sent_at, self._context.condition()
         standing = self._condition[1], self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
+        if write.cover and self._context.cover.agree(write.record, write.cover) == write.cover:
+            confirm.covered_version = write.record.version
         self._reply(sender, merged, confirm)
         return True
 

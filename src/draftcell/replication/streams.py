@@ -53,7 +53,7 @@ class Streams:
         told, self._told_lines = self._told_lines, table.lines
         news = None if table.lines is told else lines.news(told, table.lines)
         asked, self._told_waits = waits.news(self._told_waits, table.waits), table.waits
-        cleared = self._primary.doubt.marks(pieces)
+        cleared, cover = self._primary.doubt.marks(pieces), context.cover.reserve(record)
         for follower in self._in_sync.followers.values():
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
@@ -61,7 +61,9 @@ class Streams:
                 standing = (record, deaf, follower.stage == Stage.IN_STEP, table.clock)
                 early = self.seq >= follower.early_seq and follower.stage != Stage.IN_STEP
                 sent = self._from_the_start(follower, pieces) if early else pieces if follower.fed else []
-                self._send(follower, peer.Write(*step, *standing, sent, news, asked, cleared, early, barred), now)
+                write = peer.Write(*step, *standing, sent, news, asked, cleared, early, barred)
+                write.cover = cover if cover and follower.member in record.standbys else None
+                self._send(follower, write, now)
 
     def pace(self, reserve: Member | None, now: float) -> None:
         """No ack is waiting for that process, so it is sent several writes as one. A slow link could do the same."""
@@ -226,6 +228,8 @@ class Streams:
 
     def _confirmed(self, follower: Follower, catch_up: CatchUp, confirm: peer.Confirm, now: float) -> None:
         follower.condition, follower.doubted_version = confirm.condition, confirm.doubted_version
+        if confirm.covered_version:
+            follower.covered = follower.member, confirm.covered_version
         if follower.stage == Stage.CATCHING_UP and confirm.seq > catch_up.asked_seq:
             follower.restart(now)  # replies come in order, so a step of the catch-up or its answer was lost
             return
