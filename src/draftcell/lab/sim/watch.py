@@ -5,6 +5,7 @@
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
+  A record counts as naming a reserve once its only standby has agreed to one.
   In a cell that is in doubt, they may lack what only the missing server's disk has.
   One that says that it has yet to get the archive may lack what was shown before it was listed.
   So may a site's disk until it has caught up in the site's own term, since that record lists nobody who can take over.
@@ -320,6 +321,9 @@ class Watch:
         record, machines = self._records[cell], self._cluster.machines
         if record.quorum:  # a recovery's record names disks to be merged, and vouches for none
             return ""
+        if record.lone and (standby := record.standbys[0]) in machines[standby.name].members:
+            held = machines[standby.name].node_for(cell).cells.get(cell)
+            record = held.context.cover.read(record) if held else record
 
         def lacks(member: Member) -> bool:
             if (cell, member) in early:
