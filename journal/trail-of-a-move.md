@@ -15,7 +15,7 @@ They are in `engine/seating/trail.py`.
 4. With no such copy, the stamp decides. If it has not expired there, a copy would still exist, so the reply was never taken. That cell calls off its own fetches, and the copy that was left is whole again. If it has, the reply has expired, provided that [one of the two cells knows that it arrived](bugs/stale-question-ended-a-reply.md).
 5. A cell in doubt can say that only of a stamp in its present line, or for a phone that vouches, or after the retention.
 6. A marked copy is handed on again only to a cell that names that very departure as never taken.
-7. A cell that lets a reply go on elsewhere, as never taken, first gives its own marked copy [a new rank and one more move](bugs/called-off-move-came-back.md).
+7. A cell that lets a reply go on elsewhere, as never taken, first gives its own marked copy [a new rank and more moves](bugs/called-off-move-came-back.md).
 
 ## The options
 

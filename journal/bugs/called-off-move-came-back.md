@@ -6,7 +6,7 @@ Found by: a tester of the core, on real processes at 62173ff9
 
 ## How it showed
 
-A rider tried her first cell again just as its primary was cut off and crashed. She turned back, and finished her reply in the second. Once the crashed server had returned, the same request at the first cell got a short reply, and the rest was committed again.
+A rider tried her first cell again just as its primary was cut off and crashed. She turned back, and finished her reply in the second. Once the crashed server had returned, the same request at the first cell got a short reply, and the rest was committed again. With an engine that wavers, a move back then replaced the acknowledged text.
 
 ## What caused it
 
@@ -17,14 +17,14 @@ That primary had taken the reply, on its own disk alone. Its successor said that
 Before such an answer leaves, the marked copy gets a new rank, and as many moves as the unconfirmed one can have (`fence` in `engine/seating/trail.py`). Whether a cell took a reply is judged by the moves in its departure, which stay as they were.
 A rank alone would not do, since a longer loser with more moves passes its marks to the winner.
 
-The same could follow when a primary took back its own cell's copy and crashed, and its successor handed that to a third cell. That step now adds a move too.
+The same could follow when a primary took back its own cell's copy and crashed, and its successor handed that to a third cell. That step now does the same.
 
 ## What it cost
 
 One small piece, in a write that the answer already waited for.
 
-A cell with no copy has nothing to mark, so it [has no trace of the reply](copy-left-by-a-move.md) but the short one that returns. A copy that is in doubt is not marked either, since a new rank could make it beat a later one.
+A cell with no copy has nothing to mark, so it [has no trace of the reply](copy-left-by-a-move.md) but the short one that returns. A reply that is taken back counts two moves, so that one cannot replace it. A copy that is in doubt is not marked either, since a new rank could make it beat a later one.
 
 ## The test
 
-`test_a_take_that_was_never_confirmed_does_not_come_back_as_the_whole_reply` in `tests/sim/test_trails.py`, and the model's mutant `untaken-unsaved`.
+`test_a_take_that_was_never_confirmed_does_not_come_back_as_the_whole_reply` and the next in `tests/sim/test_trails.py`, and the model's mutant `untaken-unsaved`.

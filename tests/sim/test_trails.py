@@ -236,16 +236,18 @@ def test_a_question_that_comes_by_two_ways_gets_the_reply_by_both(monkeypatch):
     assert sent[0] is not None and sent == [sent[0]] * 2
 
 
-def crashes_with_a_take_on_its_disk_alone(sim, shown, from_cell):
-    """Cell 0's primary, which has also made a token that nobody saw. Returns its repair."""
-    primary, tried = sim.primary(0), resume(Probe(sim), shown, from_cell)
-    copy = primary.node.copies[0]
-    others = [name for name in WEST if name != primary.name]
+def crashes_with_a_take_on_its_disk_alone(sim, shown, from_cell, cell=0):
+    """The cell's primary, which has also made a token that nobody saw. Returns its repair."""
+    primary, tried = sim.primary(cell), resume(Probe(sim, cell=cell), shown, from_cell)
+    context = primary.node.cells[cell].context
+    copy, send = context.copy, context.send
+
+    def taken():
+        return session.tokens if (session := copy.table.get(SESSION)) and not session.left else []
+
     with pytest.MonkeyPatch.context() as mute:
-        send = primary.node.cells[0].context.send
-        unsent = lambda name, message: name in others and not copy.table.get(SESSION).left  # noqa: E731
-        mute.setattr(primary.node.cells[0].context, "send", lambda *each: unsent(*each) or send(*each))
-        sim.run_until(lambda: len(copy.table.get(SESSION).tokens) > len(shown) + 1, 1, "a token", step_s=0.002)
+        mute.setattr(context, "send", lambda *each: taken() or send(*each))
+        sim.run_until(lambda: len(taken()) > len(shown) + 1, 1, "a token", step_s=0.002)
         written = copy.written
         sim.run_until(lambda: copy.synced > written, 1, "its disk", step_s=0.002)
         start = sim.faults.kill(primary)
@@ -265,3 +267,15 @@ def test_a_take_that_was_never_confirmed_does_not_come_back_as_the_whole_reply(g
     assert sim.primary(0).node.copies[0].table.get(SESSION).left
     (again := Probe(sim)).ask(LONG)
     assert again.wait_for(wire.Ack).tokens[: len(shown)] == shown
+
+
+def test_such_a_take_in_a_cell_with_no_trace_of_the_reply_cannot_replace_it():
+    sim = fleet()
+    start = crashes_with_a_take_on_its_disk_alone(sim, early := leave(sim, begin(sim)), from_cell=0, cell=4)
+    shown = visit(sim, 0, early, from_cell=None)
+    start()
+    sim.run_for(10)
+    (again := Probe(sim, cell=4)).ask(LONG)
+    sim.run_for(1)
+    assert isinstance(resume(Probe(sim), leave(sim, again), from_cell=4).wait_for(wire.Error | wire.Admit), wire.Error)
+    assert held(sim, 0) == shown

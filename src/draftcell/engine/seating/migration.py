@@ -175,7 +175,8 @@ class Migrations:
         """What this cell should hold from now on, if it takes the reply."""
         if (session := self._context.copy.table.get(resume.session)) is None:
             return replace(piece, moves=piece.moves + 1)
-        moves = max(session.moves, piece.moves) + 1
+        # Its own copy, taken back, counts past any that a crashed primary of the other cell has on its disk alone.
+        moves = max(session.moves, piece.moves) + 1 + bool(piece.left)
         if not (piece.tokens and session.contradicts(piece)):
             if len(piece.tokens) > len(session.tokens) * TOKEN_BYTES:
                 return replace(piece, moves=moves)

@@ -60,5 +60,6 @@ def fence(primary: Primary, copy: Session, untaken: Departure) -> bool:
     """
     if copy.left is None or not primary.doubt.whole(copy):
         return False
-    copy.moves, copy.rank = max(copy.moves, untaken.moves) + 1, primary.next_rank(copy.rank)
+    copy.moves = max(copy.moves, untaken.moves) + 2  # the most that `Migrations.news` gives
+    copy.rank = primary.next_rank(copy.rank)
     return True
