@@ -264,3 +264,11 @@ def test_status_exits_with_3_while_a_server_that_answers_is_catching_up(monkeypa
     assert [exit_code(), exit_code(without=["s1"]), exit_code(without=["s2"])] == [3, 3, 0]
     sim.run_for(3)
     assert exit_code() == 0
+
+
+def test_a_link_that_has_gone_idle_since_an_edit_shows_no_difference_of_settings():
+    sim = running(1, servers=4)
+    sim.reload(replace(sim.fleet, cells=(replace(sim.fleet.cells[0], home="s3"),)))
+    sim.run_until(lambda: sim.primary().name == "s3", 20, "the move")
+    sim.run_for(5)
+    assert not any("settings" in causes(sim, name) for name in sim.machines)

@@ -54,7 +54,8 @@ def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
     if own and others and own not in others:
         yield Concern("engine", f"no server that it knows has its engine, [{own}], so its replies cannot fail over")
     for name, link in peers.outbound.items():
-        if keys := [key for key, crc in peers.settings.items() if link.settings.get(key, crc) != crc]:
+        keys = [key for key, crc in peers.settings.items() if link.settings.get(key, crc) != crc]
+        if keys and link.quiet_s < LASTING_S:  # an idle link brings no news of a reload
             yield Concern(
                 "settings", f"the fleet file of {name} differs in {', '.join(keys)}; reload both", about=link.name
             )
