@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Mapping
 from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import CellView, Overview
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import CellSettings, Fleet
+from draftcell.settings import CellSettings, Fleet, ServerSettings
 
 Up = Mapping[str, ServerStatus]
 
@@ -70,10 +70,14 @@ def leaving(status: ServerStatus) -> bool:
     return status.draining or any(each.leaving for each in status.concerns)
 
 
-async def neighbours(admin: AdminClient, fleet: Fleet, name: str) -> Up:
+def near(fleet: Fleet, name: str) -> list[ServerSettings]:
     """The others that may hold that server's cells."""
-    near = {other for names in map(fleet.candidates, fleet.cells) if name in names for other in names} - {name}
-    return answering(await admin.statuses(server for server in fleet.servers if server.name in near))
+    others = {other for names in map(fleet.candidates, fleet.cells) if name in names for other in names} - {name}
+    return [server for server in fleet.servers if server.name in others]
+
+
+async def neighbours(admin: AdminClient, fleet: Fleet, name: str) -> Up:
+    return answering(await admin.statuses(near(fleet, name)))
 
 
 def needed(fleet: Fleet, up: Up) -> dict[str, str]:

@@ -31,6 +31,7 @@ class KeepingUp:
         self._store_due = False
         self._starting = False  # every server may have been down for an edit, and then only the store knows of it
         self._down_since = inf
+        self._misdated = False
         self._others: dict[str, str] = {}  # by server: an edition that the keeper has yet to look at
         self._looked_at: set[str] = set()  # requests wait for one look only, or two rivals could stop each other
         node.editions.on_news, node.editions.on_other = self._review, self._hear_other
@@ -80,6 +81,10 @@ class KeepingUp:
             self._wanted.set()
             self._review()
 
+    def dated(self, wrongly: bool) -> None:
+        self._misdated = wrongly
+        self._review()
+
     def _hear_other(self, name: str, edition: str) -> None:
         self._others[name] = edition
         self._review()
@@ -93,6 +98,7 @@ class KeepingUp:
             self._down_since = inf
             barrier.lift()
         resources.behind = bool(self._editions.ahead_of(self._editions.number))
-        resources.stuck = self._lacking and (self._progress.stuck or now > self._down_since + STUCK_S)
+        cannot_take = self._lacking and (self._progress.stuck or now > self._down_since + STUCK_S)
+        resources.stuck = cannot_take or self._misdated
         if self._lacking or self._others:
             self._wanted.set()

@@ -38,6 +38,7 @@ from draftcell.server.candidates_file import former_candidates, mend_candidates
 from draftcell.server.config import Config
 from draftcell.server.corpus import CorpusLoader
 from draftcell.server.crowding import follow_crowding
+from draftcell.server.dates import DateCheck
 from draftcell.server.front.port import PhonePort, attach
 from draftcell.server.host import HostChecks
 from draftcell.server.keeper import Keeper, Obey
@@ -188,7 +189,6 @@ def start_node(
     node.succeed(Standing(piloted=config.pilot))
     stack.callback(node.stop)
     stack.callback(clock.stop)
-    node.host_concerns = HostChecks(security, store, config.server.host, disk)
     if disk.full:
         for copy in node.copies.values():
             copy.stall()
@@ -200,6 +200,10 @@ def start_node(
     disk.keep_stamp = keep_small_files
     disk.in_memory = lambda cell: node.copies[cell].remnant()
     stack.callback((keeping_up := KeepingUp(node, obey)).start().cancel)
+    dates = DateCheck(node, security.credentials, keeping_up.dated)
+    stack.callback(asyncio.create_task(dates.run()).cancel)
+    checks = HostChecks(security, store, config.server.host, disk)
+    node.host_concerns = lambda: (*checks(), *dates.concerns())
 
     def bound(lineage: Lineage) -> None:
         node.belong_to(lineage.fleet, lineage.generation, store.site)

@@ -152,10 +152,14 @@ class PhoneListener:
 
     def confirm(self, connection: "PhoneConnection", starting: bool = True) -> bool:
         """Close the link if its token is no longer good. A reply may outlast its token, but no new one may start."""
+        sure = True
         try:
-            self._tokens.confirm(connection.grant if starting else connection.grant._replace(expires=inf))
+            self._tokens.confirm(connection.grant._replace(expires=inf))
+            if starting:
+                sure = not connection.relayed  # or one wrong date would pass for every standby's denial too
+                self._tokens.confirm(connection.grant)
         except TokenError as error:
-            self.deny(connection, str(error), sure=not isinstance(error, UncheckedError))
+            self.deny(connection, str(error), sure and not isinstance(error, UncheckedError))
             return False
         return True
 
