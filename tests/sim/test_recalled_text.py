@@ -24,3 +24,17 @@ def test_an_ask_that_an_erasure_has_overtaken_is_not_saved():
     assert probe.ask(recalled(*probe.wait_for(wire.Kept).erasures)) == session
     probe.finish()
     assert probe.tokens() == target(recalled())
+
+
+def test_every_server_gives_a_phone_one_sealing_key_until_it_is_erased():
+    def keys(name="probe"):
+        probes = [Probe(sim, machine, name) for machine in sim.members()]
+        for probe in probes:
+            probe.send(wire.Enquire(1))
+        return {probe.wait_for(wire.Kept).key for probe in probes}
+
+    sim = running(1)
+    (before,), (others,) = keys(), keys("other")
+    erase(sim)
+    (after,) = keys()
+    assert len({before, after, others}) == 3 and keys("other") == {others}
