@@ -1,8 +1,21 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import test from "node:test";
 import { connect } from "../src/chat/index.js";
 import { Station } from "../src/chat/station.js";
 import { decode, encode } from "../src/wire.js";
+
+const published = new Map();
+
+/** The files of a model whose template says only its name. */
+function filesOf(template) {
+  const text = JSON.stringify({ template, opening: "", controls: {}, stop_strings: [], pieces: [] });
+  const hash = createHash("sha256").update(text).digest("hex");
+  published.set(hash, text);
+  return { "text.json": [hash, text.length] };
+}
+
+const serve = (url) => new Response(published.get(url.searchParams.get("file")));
 
 /** Each server answers with its own name as the model, and names those that are `better`. The rest are down. */
 function find(betters) {
@@ -40,7 +53,7 @@ function fleet(t) {
       const status = { type: "Status", epoch: 1, serving: true, servers: [this.url], padding: 0 };
       if (type === "Hello") this.onmessage({ data: encode(status) });
       if (type !== "Find") return;
-      const files = { "text.json": [Buffer.from(station).toString("hex"), 1] };
+      const files = filesOf(station);
       const found = {
         station,
         cell: faults.removed ? 1 : 0,
@@ -55,8 +68,7 @@ function fleet(t) {
   }
   t.mock.method(globalThis, "fetch", async (url) => {
     if (faults.files) throw new TypeError("no signal");
-    const template = Buffer.from(url.searchParams.get("file"), "hex").toString();
-    return Response.json({ template, opening: "", controls: {}, stop_strings: [], pieces: [] });
+    return faults[url.origin]?.() ?? serve(url);
   });
   const rider = async (options) => {
     const client = await connect({ url: "ws://a", station: "usual", token: "ada", WebSocket, ...options });
@@ -149,7 +161,7 @@ async function changedCell(t) {
       const say = (message) => setTimeout(() => this.onmessage?.({ data: encode(message) }));
       const { type, ticket, request, wording } = decode(bytes);
       const [model, servers] = [this.url.slice(5), [this.url]];
-      const files = { "text.json": [Buffer.from(model).toString("hex"), 1] };
+      const files = filesOf(model);
       const found = { station: model, cell: 0, servers, model, tokenizer: 1, context_tokens: 0, files, better: [] };
       if (type === "Find") say({ type: "Found", ...found, wording: wordings[this.url] });
       if (type === "Hello") say({ type: "Status", epoch: 1, serving: true, servers, padding: 0 });
@@ -163,10 +175,7 @@ async function changedCell(t) {
     }
     close() {}
   }
-  const fetch = t.mock.method(globalThis, "fetch", async (url) => {
-    const template = Buffer.from(url.searchParams.get("file"), "hex").toString();
-    return Response.json({ template, opening: "", controls: {}, stop_strings: [], pieces: [] });
-  });
+  const fetch = t.mock.method(globalThis, "fetch", async (url) => serve(url));
   const client = await connect({ url: "ws://pilot", token: "ada", WebSocket });
   t.after(() => client.close());
   return { client, admitted, fetch, chat: () => client.chat({ messages: [{ role: "user", content: "Hi" }] }) };
@@ -194,3 +203,15 @@ test("a chat that was saved before it began is not given to another model", asyn
   await assert.rejects(after.client.resume(JSON.parse(JSON.stringify(reply.saved))).whole(), { code: "other_model" });
   assert.deepEqual([after.admitted, after.client.model], [[], "usual"]);
 });
+
+for (const [how, answer] of Object.entries({
+  "is paused": () => new Promise(() => {}),
+  "stops half way": () => new Response(new ReadableStream({ start: (body) => body.enqueue(new Uint8Array(9)) })),
+  "sends another": () => new Response("{}"),
+})) {
+  test(`a file comes from the next server, if the first ${how}`, { timeout: 20_000 }, async (t) => {
+    const { faults, rider } = fleet(t);
+    faults["http://a"] = answer;
+    assert.equal(promptOf(await rider()), "usual");
+  });
+}

@@ -5,7 +5,9 @@ import os
 import ssl
 from contextlib import suppress
 from hashlib import sha256
+from math import inf
 from pathlib import Path
+from time import monotonic
 
 import aiohttp
 
@@ -14,6 +16,7 @@ from draftcell.client.links import REDIAL_S
 from draftcell.net.resolver import Resolver
 from draftcell.protocol.phone import File
 
+QUIET_S = 2.0
 TRIES = 3  # a radio drops out, and in the middle of a reload only some of a proxy's servers have a new file
 
 
@@ -24,28 +27,67 @@ async def download(
     path = (cache or usual) / file.sha256
     with suppress(OSError, ValueError):
         return await asyncio.to_thread(lambda: _checked(path.read_bytes(), file))
-    for failures, url in [*((0, url) for url in urls), *((failures, urls[0]) for failures in range(1, TRIES))]:
-        await asyncio.sleep(failures * REDIAL_S)
+    data = await _Race(file, tls, patience_s).run(urls)
+    with suppress(OSError):  # it is then downloaded again next time, as it is after a write that was cut short
+        path.parent.mkdir(parents=True, exist_ok=True)
+        await asyncio.to_thread(path.write_bytes, data)
+    return data
+
+
+class _Race:
+    """Owns the tries at one file. If they are all quiet, the next begins.
+
+    None is given up for that, since the silence may be the radio's. If two then go on, the one that is behind stops.
+    """
+
+    def __init__(self, file: File, tls: ssl.SSLContext | None, patience_s: float) -> None:
+        self._file, self._tls, self._patience_s = file, tls, patience_s
+        self._most = 0  # bytes that any try has had
+        self._heard_at = self._most_at = -inf
+
+    async def run(self, urls: list[str]) -> bytes:
+        left = [*((url, 0) for url in urls), *((urls[0], failures) for failures in range(1, TRIES))]
+        running: dict[asyncio.Task[bytes | str], str] = {}
         try:
-            data = await asyncio.to_thread(_checked, await _get(url, file, tls, patience_s), file)
-        except (aiohttp.ClientError, OSError, EOFError, ValueError) as error:
-            problem = str(error) or "no answer in time"
-        else:
-            with suppress(OSError):  # it is then downloaded again next time, as it is after a write that was cut short
-                path.parent.mkdir(parents=True, exist_ok=True)
-                await asyncio.to_thread(path.write_bytes, data)
-            return data
-    raise UnavailableError(f"cannot download from {url}: {problem}")
+            while running or left:
+                quiet = not running or monotonic() >= self._heard_at + QUIET_S
+                if quiet and left and left[0][0] not in running.values():
+                    (url, failures), self._heard_at = left.pop(0), monotonic()
+                    running[asyncio.create_task(self._try(url, failures * REDIAL_S))] = url
+                done, _ = await asyncio.wait(running, timeout=QUIET_S / 4, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    if isinstance(outcome := task.result(), bytes):
+                        return outcome
+                    problem = f"cannot download from {running.pop(task)}: {outcome}"
+        finally:
+            for task in running:
+                task.cancel()
+        raise UnavailableError(problem)
 
+    async def _try(self, url: str, after_s: float) -> bytes | str:
+        await asyncio.sleep(after_s)
+        try:
+            return await asyncio.to_thread(_checked, await self._get(url), self._file)
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            self._most_at = -inf  # it may have been the one in front
+            return str(error) or "no answer in time"
 
-async def _get(url: str, file: File, tls: ssl.SSLContext | None, patience_s: float) -> bytes:
-    connector = aiohttp.TCPConnector(ssl=tls or True, resolver=Resolver())
-    timeout = aiohttp.ClientTimeout(connect=patience_s, sock_read=patience_s)
-    async with (
-        aiohttp.ClientSession(connector=connector, timeout=timeout, raise_for_status=True) as http,
-        http.get(url, params={"file": file.sha256}, allow_redirects=False) as response,
-    ):
-        return await response.content.readexactly(file.size)
+    async def _get(self, url: str) -> bytes:
+        file, data = self._file, bytearray()
+        connector = aiohttp.TCPConnector(ssl=self._tls or True, resolver=Resolver())
+        timeout = aiohttp.ClientTimeout(connect=self._patience_s, sock_read=self._patience_s)
+        async with (
+            aiohttp.ClientSession(connector=connector, timeout=timeout, raise_for_status=True) as http,
+            http.get(url, params={"file": file.sha256}, allow_redirects=False) as response,
+        ):
+            while len(data) < file.size and (chunk := await response.content.read(file.size - len(data))):
+                data += chunk
+                self._heard_at = now = monotonic()
+                if len(data) >= self._most:
+                    self._most, self._most_at = len(data), now
+                elif now < self._most_at + QUIET_S:
+                    raise ValueError("another server was quicker")
+        return bytes(data)
 
 
 def _checked(data: bytes, file: File) -> bytes:

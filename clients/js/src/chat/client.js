@@ -16,9 +16,17 @@ const TEXT = "text.json";
 
 const areCounts = (value) => Array.isArray(value) && value.every(isCount);
 
-async function textAt(station, patienceMs) {
+async function textAt(station, patienceMs, closing) {
   demand(station.has(TEXT), `${station.model} publishes no chat template, so ask it through a Phone`);
-  return new ModelText(await station.json(TEXT, AbortSignal.timeout(patienceMs)));
+  const stopper = new AbortController();
+  const timer = setTimeout(() => stopper.abort(), patienceMs);
+  closing?.addEventListener("abort", () => stopper.abort(), { signal: stopper.signal });
+  try {
+    return new ModelText(await station.json(TEXT, stopper.signal));
+  } finally {
+    clearTimeout(timer);
+    stopper.abort();
+  }
 }
 
 /** Finds a station's cell and its model's text. The drafter loads behind it, and no reply waits for that. */
@@ -111,11 +119,12 @@ class Client {
 
   /** Goes on with a reply from its `saved`, in this page or a later one. */
   resume(saved, { signal } = {}) {
-    const { request, tokens, session, cell, wording } = saved ?? {};
+    const { tokens, session, cell } = saved ?? {};
+    const { wording, ...request } = saved?.request ?? {};
     const placed = session === undefined || (areCounts(session) && session.length === SESSION_BYTES && isCount(cell));
     const worded = wording === undefined || areCounts([wording?.template, wording?.name]);
     demand(
-      /^\d+$/.test(request?.seed) && areCounts(tokens) && placed && worded,
+      /^\d+$/.test(request.seed) && areCounts(tokens) && placed && worded,
       "resume takes what a reply's `saved` gave",
     );
     const earlier = { session: session && Uint8Array.from(session), cell, tokens, wording };
@@ -174,7 +183,7 @@ class Client {
     const [{ signal }, at, last] = [this.#closing, this.#station, this.#text];
     const lastHash = this.#textFrom.hashOf(TEXT);
     const found = await Station.ofModel({ ...this.#options, signal }, other);
-    const text = found.hashOf(TEXT) === lastHash ? last : await textAt(found, this.#options.patienceMs);
+    const text = found.hashOf(TEXT) === lastHash ? last : await textAt(found, this.#options.patienceMs, signal);
     signal.throwIfAborted();
     if (at === this.#station) this.#use((this.#modelAt = found), text);
   }

@@ -11,6 +11,7 @@ const notAsSaved = () => new PhoneError("contradiction", "the cell's reply is no
 export class ChatReply extends EventTarget {
   #reply;
   #how;
+  #worded;
   #text;
   #replyText;
   /** A reply that was saved with no session is sent from its start, so these may be ahead of the phone's. */
@@ -70,7 +71,11 @@ export class ChatReply extends EventTarget {
   /** Plain JSON, with which `client.resume` goes on after a reload. */
   get saved() {
     const { request, place, tokens } = this.#reply;
-    const saved = { request: { ...request, seed: `${request.seed}` }, ...this.#how, tokens: this.tokens };
+    const saved = {
+      request: { ...request, seed: `${request.seed}`, ...this.#worded },
+      ...this.#how,
+      tokens: this.tokens,
+    };
     if (!place || tokens.length < this.#tokens.length) return saved;
     return { ...saved, session: [...place.session], cell: place.cell };
   }
@@ -106,7 +111,8 @@ export class ChatReply extends EventTarget {
 
   #begin({ reply, text, how: { reading, structured, wording, tokens = [] } }) {
     this.#reply = reply;
-    this.#how = { reading, structured, ...(wording && { wording }) };
+    this.#how = { reading, structured };
+    this.#worded = wording && { wording };
     this.#text = text;
     this.#replyText = new ReplyText(text, reply.request.stop);
     for (const token of tokens) this.#add(token);

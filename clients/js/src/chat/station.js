@@ -3,8 +3,10 @@ import { noWeaker } from "../addresses.js";
 import { PhoneError } from "../error.js";
 import { checkToken, demand, isText } from "../limits.js";
 import { decode, encode } from "../wire.js";
+import { download } from "./download.js";
 
 const FIRST_TRY_MS = 3000;
+const QUIET_MS = 1000;
 const RETRY_MS = 500;
 const ASK_MODEL_MS = 12_000;
 // Handshakes share a thin uplink.
@@ -21,13 +23,14 @@ function sleep(ms, signal) {
 /** One try, which includes fetching the token. It gives the server's `data`, or else the `reason` why there is none. */
 function ask(url, { station, token, WebSocket }, withinMs, signal) {
   let socket, timer;
+  const began = performance.now();
   return new Promise((resolve) => {
     const fail = (reason, silent = false) => resolve({ url, reason, silent });
     socket = new WebSocket(url);
     timer = setTimeout(() => fail("it did not answer", true), withinMs);
     signal?.addEventListener("abort", () => fail("another server answered first"));
     socket.binaryType = "arraybuffer";
-    socket.onmessage = ({ data }) => resolve({ url, data });
+    socket.onmessage = ({ data }) => resolve({ url, data, tookMs: performance.now() - began });
     socket.onclose = ({ reason }) => fail(reason || "it is down, or does not allow this page's origin");
     // Node reports a refused connection with no close.
     socket.onerror = ({ message }) => setTimeout(() => socket.onclose({ reason: message }));
@@ -59,6 +62,8 @@ export class Station {
   #files;
   #better; // servers that run the station's model, if the one that answered does not
   #patienceMs;
+  /** A download needs a handshake too. */
+  #quietMs;
 
   /** Any of the phone's `servers` can answer for a station by name. With no name, each would give its own. */
   static async find(options, { servers = [], aloneMs = 0 } = {}) {
@@ -108,7 +113,8 @@ export class Station {
     throw new PhoneError("unavailable", "the cell now gives another model, and none of its servers has answered");
   }
 
-  constructor(given, { url, data }, patienceMs) {
+  constructor(given, { url, data, tookMs }, patienceMs) {
+    this.#quietMs = Math.max(QUIET_MS, 1.5 * tookMs);
     this.#patienceMs = patienceMs;
     try {
       const { station, cell, servers, model, tokenizer, files, better = [], wording } = decode(data);
@@ -135,23 +141,8 @@ export class Station {
   /** A file's bytes, from the first server that has it. It is named by its hash, so a browser keeps it for good. */
   async file(name, signal) {
     demand(this.has(name), `the station publishes no ${name}: add it to [publish] in the fleet file`);
-    const hash = this.hashOf(name);
-    const integrity = `sha256-${btoa(hash.replace(/../g, (byte) => String.fromCharCode(parseInt(byte, 16))))}`;
-    const servers = [this.#url, ...this.servers];
-    for (let tries = 0, until; ; tries++) {
-      const url = new URL(servers[tries % servers.length].replace(/^ws/, "http"));
-      url.searchParams.set("file", hash);
-      try {
-        return await (await fetch(url, { integrity, signal })).arrayBuffer();
-      } catch (cause) {
-        const pauseMs = RETRY_MS * 2 ** tries;
-        until ??= performance.now() + this.#patienceMs;
-        if (signal.aborted || performance.now() + pauseMs > until) {
-          throw new PhoneError("unavailable", `${name} could not be fetched: ${cause.message}`, { cause });
-        }
-        await sleep(pauseMs, signal);
-      }
-    }
+    const how = { signal, patienceMs: this.#patienceMs, quietMs: this.#quietMs };
+    return download(name, this.hashOf(name), [...new Set([this.#url, ...this.servers])], how);
   }
 
   async json(name, signal) {
