@@ -1,6 +1,6 @@
 """Planned moves among verifiers with caches and batches of 300 ms, where every term of the budget counts."""
 
-from simulated import fleet
+from simulated import fleet, running
 
 
 def slow_fleet(slots, prefill_token_ms, cache_tokens, cells, **keys):
@@ -65,3 +65,16 @@ def test_a_home_that_is_measuring_its_verifier_stops_for_the_turns():
 def test_a_drain_is_not_held_up_by_newcomers_that_wait_on_its_successor():
     cells = [(48, 900, 40), (31, 900, 150), (31, 900, 150), (48, 900, 40)]
     drain(slow_fleet(16, 1.0, 24_000, cells, lend=False, seed=38))
+
+
+def test_a_drain_outlasts_brief_spells_of_readiness_in_which_the_waits_never_fit(monkeypatch):
+    sim = running({"count": 4, "reply_tokens": 3000}, fixed_ms=100, for_s=3)
+    old = sim.primary()
+    with monkeypatch.context() as patch:
+        patch.setattr("draftcell.engine.lending.guard.Guard.ready_for", lambda guard, name, now: now % 2 < 1.5)
+        patch.setattr("draftcell.cell.handover.rule.timely", lambda *move: False)
+        sim.faults.inject("drain")
+        sim.run_for(35)
+        assert old.process.alive and sim.primary() is old
+    sim.run_until(lambda: not old.process.alive, 5, "the drain to end")
+    sim.conclude()

@@ -29,6 +29,7 @@ DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 OVERFULL = "its verifier has too few turns for its sessions"
 SWAMPED = "its process is short of CPU"
+STALLING = "its process keeps stalling"
 OUTPACED = "its verifier would resume the replies too late"
 UNREACHED = "phones do not reach it"
 
@@ -130,7 +131,7 @@ class Handover:
             if (forced and overdue and plight.stopping) or rule.timely(plight, gap_s, overdue):
                 self._cleared_at = -inf
                 self._ask(successor, reason, 0.0, now)
-            elif overdue:
+            elif overdue or forced:  # or spells that are each too short to be overdue would use up its last call
                 self.closing = self.unsafe = True
             return True
         if not plight.pooled and self._guard.move_s > MOVE_S and now > self._draining_since + PROMISED_RESUME_S:
