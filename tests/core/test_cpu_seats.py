@@ -11,11 +11,11 @@ from draftcell.engine.seating.lobby import Lobby
 from draftcell.lab.sim.world import World
 
 
-def measured(turns_s, busy, late_s=0.0, crowded=0.0, seats=0, for_s=5):
+def measured(turns_s, busy, late_s=0.0, crowded=0.0, seats=0, for_s=5, stall_s=0.0):
     cpu = CpuCost()
     for tick in range(int(50 * for_s)):
         cpu.turns = turns_s / 50
-        cpu.tick(tick / 50, busy * tick / 50, late_s, crowded, seats)
+        cpu.tick(tick / 50, busy * tick / 50, late_s, crowded, seats, stall_s)
     return cpu
 
 
@@ -41,6 +41,11 @@ def test_a_rush_may_take_half_of_the_room_that_was_measured():
 @pytest.mark.parametrize(("late_s", "rest_s"), [(0.05, 0), (0.1, 0.9), (0.2, 0.45), (0.3, 0)])
 def test_a_late_process_makes_sessions_rest_for_as_long_as_their_waits_allow(late_s, rest_s):
     assert measured(5000, 1.0, late_s).rest_s == pytest.approx(rest_s)
+
+
+@pytest.mark.parametrize(("stall_s", "rest_s"), [(0.3, 0.6), (2.0, 0.45)])
+def test_rests_leave_time_for_its_host_to_stop_it_again(stall_s, rest_s):
+    assert measured(5000, 1.0, 0.1, stall_s=stall_s).rest_s == pytest.approx(rest_s)
 
 
 def test_one_pause_takes_little_of_the_room():

@@ -1,7 +1,8 @@
 """One server's host takes its CPU away. To keep the crowds small, each call of the core costs far more than in life."""
 
 import pytest
-from simulated import events, running
+from sim.test_shedding import in_bursts
+from simulated import epochs, events, running
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.world import ViolationError
@@ -19,6 +20,32 @@ def test_riders_keep_their_turns_when_their_primary_is_starved_beside_sound_stan
     sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
     starve(sim.primary())
     sim.run_for(10)
+    sim.conclude()
+
+
+@pytest.mark.parametrize("stop_s", [0.0, 0.04, 0.16])
+def test_a_server_that_has_seated_all_it_would_rides_out_the_loss_of_two_thirds_of_its_cpu(stop_s):
+    """So do its standbys, which therefore cannot help. They are either slowed, or stopped for that long at a time."""
+    crowd = {"count": 200, "reply_tokens": 3000, "join_s": [0, 4]}
+    sim = running(crowd, max_batch=64, fixed_ms=30, hardware=Hardware(call_s=20e-6))
+    assert 100 < sim.primary().node.resources.seats() < 200
+    if stop_s:
+        in_bursts(sim, sim.machines.values(), stop_s, stop_s / 2, for_s=10)
+    else:
+        for machine in sim.machines.values():
+            starve(machine, 60e-6)
+        sim.run_for(4)
+    sim.conclude()
+    assert epochs(sim) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=LATE, reason="planned-moves-over-budget.md")
+def test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_riders():
+    sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
+    for machine in sim.members()[1:]:
+        starve(machine, 4e-5)
+    sim.run_for(2)
+    sim.faults.inject("drain")
     sim.conclude()
 
 

@@ -368,7 +368,7 @@ class Node:
         stalls.tick(now, next_at, self.crowded)
         cost.late_s = stalls.late_s
         seats, guests = self.resources.seats(), self.lender.hosted
-        cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats + guests)
+        cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats + guests, stalls.longest_s)
         starved = (shortage := self.resources.shortage).starved
         shortage.tick(now, now - self._ticked_at, seats, guests)
         if shortage.starved != starved:

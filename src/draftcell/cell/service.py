@@ -7,10 +7,10 @@ from math import inf
 from statistics import median
 from typing import TYPE_CHECKING
 
-from draftcell.cell.handover.handover import OUTPACED, SWAMPED, Handover
+from draftcell.cell.handover.handover import OUTPACED, STALLING, SWAMPED, Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import QUICKER, TOO_LONG_S, Load, Plight, rides_out
+from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, Load, Plight, rides_out
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.control.estimates.cpu import TICK, Heir
@@ -263,7 +263,7 @@ class Service:
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
         swamped = self._swamped(now, wait_s)
         delays_s = {
-            "its process keeps stalling": stalls.repeated_s,
+            STALLING: stalls.repeated_s,
             SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * stalls.crawling) * swamped,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
@@ -276,14 +276,15 @@ class Service:
         delay_s = delays_s[reason]
         lost_s = stalls.lost_s * (swamped or stalls.repeated_s > LATE_S / 2)  # shorter stalls only make it slower
         if lost_s > delay_s:
-            reason = "its process keeps stalling"
+            reason = STALLING
         cost, lag_s = self._resources.cost, max(delay_s, lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
-        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * (reason == SWAMPED), least_room * (reason == OUTPACED)
+        short = reason == SWAMPED or (reason == STALLING and not cost.cpu.spare and delay_s < STALLED_S)
+        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * short, least_room * (reason == OUTPACED)
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, *cpu)
 
     def _outpaced(self, now: float) -> int:

@@ -44,8 +44,11 @@ class CpuCost:
         self._gap_s = self._elapsed_s = self._cpu_s = self._turns = self._work = self._seats = 0.0
         self._last: tuple[float, float] | None = None
 
-    def tick(self, now: float, cpu_s: float, late_s: float, crowded: float, seats: int) -> None:
-        """`cpu_s` is its thread's so far. The server's other processes leave it no more than `1 - crowded` spare."""
+    def tick(self, now: float, cpu_s: float, late_s: float, crowded: float, seats: int, stall_s: float = 0.0) -> None:
+        """`cpu_s` is its thread's so far. The server's other processes leave it no more than `1 - crowded` spare.
+
+        `stall_s` is the longest for which its host has lately stopped it.
+        """
         (last_at, last_cpu_s), self._last = self._last or (now - TICK_S, cpu_s), (now, cpu_s)
         elapsed_s = self._gap_s = min(now - last_at, max(LATE_S, 2 * self._gap_s))  # one pause says nothing of the next
         kept = exp(-elapsed_s / MEMORY_S)
@@ -60,6 +63,7 @@ class CpuCost:
         self.strain = max(self._cpu_s / self._elapsed_s - STRAINED_FROM, 0.0) / (1 - STRAINED_FROM)
         # A rest adds to the process's own delays, so the later it is, the less it can afford.
         longest_s = LONGEST_REST_S * min((LATE_S - late_s) / (LATE_S - FULL_REST_TO_S), 1)
+        longest_s -= min(stall_s, longest_s / 2)
         rest_s = self.rest_s + elapsed_s / MEMORY_S * min(late_s / RESTS_FROM_S - 1, 1)
         self.rest_s = max(min(rest_s, longest_s), 0.0)
 
