@@ -129,7 +129,9 @@ class Client {
     );
     const earlier = { session: session && Uint8Array.from(session), cell, tokens, wording };
     const reply = this.#phone.resume({ ...request, seed: BigInt(request.seed) }, earlier);
-    return new ChatReply({ reply, text: this.#text, how: saved }, signal, { learn: (other) => this.#learn(other) });
+    return new ChatReply({ reply, text: this.#text, how: { ...saved, wording } }, signal, {
+      learn: (other) => this.#learn(other),
+    });
   }
 
   /** Waits for the drafter to load, and lets it read the start of the chats to come. Says whether there is one. */
