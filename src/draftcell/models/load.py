@@ -75,8 +75,11 @@ def load_text(name: str) -> Text:
         return Words()
     if name.startswith(PLUGIN):
         from draftcell.models.plugin.find import find_engine
+        from draftcell.models.plugin.template import sum_of
 
-        return find_engine(name).text
+        text = find_engine(name).text
+        getattr(text, "__dict__", {})["template_sum"] = sum_of(text)
+        return text
     with _loading(name, weights=False):
         from draftcell.models.real.files import ModelFiles
         from draftcell.models.real.tokenizer import RealText

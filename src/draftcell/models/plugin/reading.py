@@ -19,7 +19,8 @@ from draftcell.models.base import NO_LIMIT, Part
 from draftcell.models.plugin.child import run_child
 from draftcell.models.plugin.find import describe, find_engine
 from draftcell.models.plugin.interfaces import Engine, EngineError
-from draftcell.models.text import ChatMessage, Tool, template_sum
+from draftcell.models.plugin.template import sum_of
+from draftcell.models.text import ChatMessage, Tool
 from draftcell.protocol.phone import Request
 from draftcell.protocol.wording import Checksum
 
@@ -36,7 +37,7 @@ def facts(engine: Engine) -> Facts:
     controls = {spelling: index(token) for spelling, token in text.controls.items()}
     ends = sorted(map(index, getattr(text, "end_tokens", ())))
     encodes = bool(getattr(text, "encode", None))
-    claimed = text.tokenizer, controls, tuple(text.stop_strings), ends, encodes, template_sum(text)
+    claimed = text.tokenizer, controls, tuple(text.stop_strings), ends, encodes, sum_of(text)
     found: Facts = msgspec.convert(claimed, Facts)
     return found
 

@@ -1,0 +1,31 @@
+"""A checksum of a plug-in's chat template. That is code, so it is known only by what it writes."""
+
+import calendar
+import re
+
+from draftcell.models.text import ChatMessage, Text, Tool, ToolCall, template_sum
+from draftcell.protocol.wording import checksum
+
+HELLO = ChatMessage("user", "Hello")
+CALL = ChatMessage("assistant", "", (ToolCall("hello", "{}"),))
+CHATS: tuple[tuple[list[ChatMessage], list[Tool]], ...] = (
+    ([HELLO], []),
+    ([ChatMessage("system", "Be brief."), HELLO, ChatMessage("assistant", "Hi"), HELLO], []),
+    ([HELLO, CALL, ChatMessage("tool", "Hi")], [Tool("hello")]),
+)
+_NAMES = *calendar.month_name, *calendar.day_name, *calendar.month_abbr, *calendar.day_abbr, "AM", "PM"
+# Many templates tell the model the date, and two processes may start on different days.
+DATES = re.compile(rf"\s*(\d+(st|nd|rd|th)?|{'|'.join(map(re.escape, filter(None, _NAMES)))})", re.IGNORECASE)
+
+
+def sum_of(text: Text) -> int:
+    if hasattr(text, "template_sum"):
+        return template_sum(text)
+    return checksum(repr([sorted(text.stop_strings), *(_written(text, *chat) for chat in CHATS)]))
+
+
+def _written(text: Text, messages: list[ChatMessage], tools: list[Tool]) -> str:
+    try:
+        return DATES.sub("", text.chat_prompt(messages, tools))
+    except Exception:  # a template may refuse any of them, in any way
+        return ""
