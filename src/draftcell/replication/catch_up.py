@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from draftcell.protocol.peer import Compare, Fill, Filled, Holdings, Piece, Version, encode
 from draftcell.replication.timing import LIVE_S
-from draftcell.sessions import lines, other_texts
+from draftcell.sessions import lines
 from draftcell.sessions.session import Session, version_of
 from draftcell.sessions.table import Table
 
@@ -30,6 +30,7 @@ FIRST_BYTES, LEAST_BYTES, MOST_BYTES = 64_000, 4_000, 1_000_000
 class Adopted(NamedTuple):
     pieces: list[Piece]  # that bring the other copies to what the table now holds
     replaced: list[Session]  # their texts gave way, where the others only grew
+    losers: tuple[Piece, ...] = ()  # whole texts that either copy gave up (`sessions.other_texts`)
 
 
 def page(table: Table, stamps: list[int], most: int) -> tuple[list[int], dict[bytes, Version]]:
@@ -137,9 +138,7 @@ class CatchUp:
             if not session.extends(theirs):
                 self._to_mend.append(session.id)
             adopted.pieces.append(session.piece(min(piece.start, len(session.tokens))))
-        for loser in losers:
-            adopted.pieces.extend(other_texts.set_aside(table, loser))
-        return adopted
+        return adopted._replace(losers=tuple(losers))
 
     def filled(self, pieces: list[Piece], now: float, round_trip_s: float) -> bool:
         """False if the other copy no longer has what it listed."""

@@ -171,7 +171,7 @@ class Primary:
     def waiting_for(self, in_step: list[str]) -> str:
         """Why it does not serve."""
         membership = self.membership
-        late = ", ".join(member.name for member in membership.bound if member.name not in in_step)
+        late = ", ".join(dict.fromkeys(member.name for member in membership.bound if member.name not in in_step))
         reason = f"a standby in step; {late} is not" if late else "its own disk or verifier"
         reason = lacking(self.census.awaited) if self.census.awaited else reason
         return reason + (f"; the record store: {membership.trouble}" if membership.trouble else "")

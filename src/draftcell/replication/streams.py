@@ -21,7 +21,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.enquiry import latecomers
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, LIVE_S
-from draftcell.sessions import lines, waits
+from draftcell.sessions import lines, other_texts, waits
 
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
@@ -201,7 +201,10 @@ class Streams:
         if filled.pieces:
             self._primary.occupant.flush()  # a log must have each session's changes in the order made
             self._primary.defend(filled.pieces)
-        if (adopted := catch_up.take(filled, self._table)).pieces:
+        adopted = catch_up.take(filled, self._table)
+        for loser in adopted.losers:
+            adopted.pieces.extend(other_texts.set_aside(self._table, loser))
+        if adopted.pieces:
             self.spread(adopted)
         return catch_up.filled(filled.pieces, now, round_trip_s)
 
