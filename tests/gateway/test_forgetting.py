@@ -148,3 +148,12 @@ async def test_a_gateway_that_gets_no_answer_can_read_no_text_until_it_has_one(m
         else:
             await sdk.responses.create(model="hash", input="And then?", previous_response_id=first.id)
             assert ASK["input"] in cell.requests[-1].text
+
+
+@in_loop
+async def test_a_response_is_gone_if_the_cell_gives_its_phone_another_key(monkeypatch):
+    async with serving() as (_, sdk):
+        first = await sdk.responses.create(**ASK)
+        monkeypatch.setattr(wire, "Kept", lambda *fields, make=wire.Kept: make(*fields[:-1], b"another rider's"))
+        await sdk.responses.create(**ASK, previous_response_id=first.id)  # which fetches that key
+        await assert_gone(sdk, first)

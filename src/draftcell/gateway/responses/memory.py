@@ -17,6 +17,7 @@ from hashlib import sha256
 from typing import NamedTuple
 
 import msgspec
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from draftcell.client import Client, ClientError, DeniedError
@@ -105,7 +106,10 @@ class Conversation:
         self._recalled[key, field] = entry
         if (cipher := self._cipher(entry.origins)) is None:
             raise SealedError
-        data = cipher.decrypt(entry.data[:NONCE_BYTES], entry.data[NONCE_BYTES:], None)
+        try:
+            data = cipher.decrypt(entry.data[:NONCE_BYTES], entry.data[NONCE_BYTES:], None)
+        except InvalidTag:  # a phone has another name or fleet by now, so it would hear of no erasure of this
+            raise _not_held(key, field) from None
         return _turns.decode(data), len(data)
 
     def _cipher(self, origins: Iterable[Origin]) -> AESGCM | None:
