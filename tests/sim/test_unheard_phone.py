@@ -22,10 +22,17 @@ class CutAfterHello:
             self._link.send(data)
 
 
-@pytest.mark.parametrize("cut", [False, True])
-def test_a_rider_who_moves_resumes_though_the_way_up_to_the_primary_is_cut(cut):
+SLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="resume-that-is-not-heard.md")
+
+
+@pytest.mark.parametrize(
+    ("cut", "slow"), [(False, False), (True, False), (False, True), pytest.param(True, True, marks=SLOW)]
+)
+def test_a_rider_who_moves_resumes_though_the_way_up_to_the_primary_is_cut(cut, slow):
     sim = running(1, {"cell": 1, "count": 5})
     handset = Handset(replace(draw_phones(sim.scenario)[0], phone="app", channel=1.0), sim.stations[0])
+    if slow:
+        handset.spec = replace(handset.spec, round_trip_ms=450)
     urls = cell_urls(sim.fleet, 1)
 
     class Network:
