@@ -1,6 +1,6 @@
 # Running clients never reach a station again once their cell is removed
 
-State: open
+State: fixed
 
 Found by: a tester of the clients, at 893e1479
 
@@ -12,10 +12,13 @@ A station had cells 0 and 1, and `apply` removed 1. After 48 s its Python client
 
 All three look the station up again, but `locate` gives back only addresses, so they keep the old cell's number.
 
-## Why it is open
+## The fix
 
-No fix was built, since none was small enough to be tested before the release. A new number has to become a move, which must not undo one that the app has made meanwhile. The gateway also keeps its stations, models and names by cell.
+The second look now gives the cell too, and another number is a move. It is dropped if the app has moved, or a primary has answered, meanwhile.
+The gateway also points the station's name at the new cell. One that reads a fleet file takes the station's lowest cell.
+
+It costs nothing until every known address has failed. A reply that was running in the removed cell goes with that cell, as before.
 
 ## The tests
 
-`tests/client/test_new_addresses.py` has an expected failure.
+Two in `tests/client/test_new_addresses.py`, and one in `clients/js/test/station.test.js`.

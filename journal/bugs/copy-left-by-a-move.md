@@ -45,3 +45,9 @@ Copies that 0.5.0 left behind have no mark. They go within one retention of the 
 
 It stands for an `Ask` that names no cell, at a station that is cut off. Elsewhere a search of the fleet is costly, and not impossible. An app could also keep its reply's cell across a restart, as one that stores a JavaScript reply does.
 The `unknown_session` of a rider who turns back is no part of that argument. Saving [the questions that a cell gave up](stale-question-ended-a-reply.md) is left to try.
+
+## Why the fleet is not searched
+
+Take a restarted app that asks at cell 2, while cell 1 does not answer. In one history its request has a reply at cell 1, and in the other it has a fixed seed and was never made. Cell 2 sees the same in both.
+It must start over in the first or refuse in the second. A metro always has a few dead servers, so a search that waits for everyone would refuse such requests at every station whenever any one cell was stopped or in doubt.
+A search that gives up after a second would find most replies. It costs a synced write at each of 270 cells for every ask that is not known to be new, and the wire does not say which are. It was not built.

@@ -39,3 +39,18 @@ A drain lasts at least 0.5 s past its handover, and up to 15 s with a client tha
 A client that keeps no spare link, and does not dial the primary while it is relayed, must dial when the drained server stops, if its reply has lasted those 15 s. The packaged clients do both.
 That takes three round trips and 356 bytes, or 900 with TLS. At the 250 bytes a second of a weak phone on 0.1% that is 1.4 or 3.6 s, on top of the wait so far.
 The server could stay until the reply ends, but any such client would then hold up every stop for minutes. That test in `tests/sim/test_limits_of_time.py` is expected to fail.
+
+## Closing bridges one at a time
+
+The test's 40 phones all dial at once, so the leaving server was made to close its bridges in turn, each just after it had carried a message. These are the longest waits in the simulator, with a round trip of 300 ms:
+
+| Phones | All at the stop | In turn, from 3 s after the handover |
+| --- | --- | --- |
+| 1 | 1.71 s | 1.67 s |
+| 10 | 1.99 s | 1.74 s |
+| 40 | 3.32 s | 2.40 s |
+
+The turns were spread up to 15 s after the handover, and the server's deadline for a stop cut them short. It was not kept. It still failed, and it would cut off a packaged phone in the middle of a slow handshake, which has taken 8.5 s.
+
+No order can cover every such phone. A stopping server must close the phone's only link. TCP, the WebSocket's upgrade and a hello with its resume then take a round trip each, so from 670 ms the wait is over 2 s on an empty uplink.
+Below that it is open, and not impossible.

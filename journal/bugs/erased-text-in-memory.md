@@ -1,6 +1,6 @@
 # `erase` leaves text in the memory of gateways and verifiers
 
-State: partly fixed; a gateway that reaches no server holds erased text until it expires
+State: fixed
 
 Found by: the authors of the Responses API and of the set of erasures
 
@@ -60,15 +60,20 @@ An app's own `Client` forgets only when it calls `forget_erased`.
 
 It kept its responses for 15 minutes, even if `retention_s` was shorter. It now goes by the last answer that it had, as its phones already did.
 
-It cannot let go of erased text any sooner. Take two histories in which its link is cut for ten minutes. In one, its rider is erased just after the cut, and in the other nobody is. The gateway sees the same in both.
-Dropping the text within a minute loses, in the second, a response that it promised to keep. So it keeps the text, and uses none until a cell has answered.
+It cannot know of an erasure any sooner. Take two histories in which its link is cut for ten minutes. In one, its rider is erased just after the cut, and in the other nobody is. The gateway sees the same in both.
+Dropping the text within a minute loses, in the second, a response that it promised to keep. So it keeps the text [sealed](#sealing), and uses none until a cell has answered.
 
 ## The tests
 
 `tests/sim/test_text_in_memory.py`, `test_forgetting.py` in `tests/gateway` and `tests/plugin`, `test_a_gateway_forgets_the_responses_of_a_rider_who_was_erased`, and `test_a_verifier_keeps_no_prompt_of_a_session_that_it_has_forgotten_or_refused`.
 
-## A second reading
+## Sealing
 
-The two histories show that a gateway cannot know of the erasure, but not that it must keep text that it can read. It uses none until a cell has answered anyway.
-It could seal its responses under a key that comes with each answer, and forget the key after a minute with none. If the key depends on the rider's erasures, the cell gives it again only in the second history.
-That is left to try, and was not built.
+The two histories show that a gateway cannot know of the erasure. They were wrongly taken to show that it must keep text that it can read.
+
+Each `Kept` now has a key, made from the fleet's id, the phone's name and its erasures. A response is stored only sealed, by AES-GCM, under the keys of all the phones that carried it.
+A phone whose enquiry fails, over 20 s after its last answer, drops its key and its own text. In the second history the cell gives the same key again, and in the first it never does.
+Whoever has both the gateway's memory and the fleet's id can work the key out. The id is in every data folder and on the live page, and no phone is told it.
+
+A phone's first stored response waits one more round trip, for the key. After a long outage a phone uploads its conversations again. A response is lost if its phone's token is replaced by one with another name. None of that was timed.
+The last two tests of `tests/gateway/test_forgetting.py`, and the last of `tests/sim/test_recalled_text.py`, show it.

@@ -33,3 +33,8 @@ This is not the least possible. The list of servers could wait, and a swap could
 
 `test_replies_resume_among_stations_that_are_over_a_second_apart` in `tests/sim/test_limits_of_time.py` is expected to fail.
 So is the test in `tests/storage/test_distant_etcd.py`, in which three real servers take 7.0 s with etcd 450 ms away.
+
+## A second reading
+
+Only part of this is impossible. In any design a standby learns of the silence half a round trip late, and must then save a token on another station, which takes a whole one. So no design keeps 5 s beyond a round trip of 3.3 s.
+From 0.9 s up to there, the cause is that this design confirms, claims, merges and saves in turn. One conditional write could do several of those, but that is another protocol of replication. It was not tried, and neither was the shorter start with a distant etcd.

@@ -21,3 +21,8 @@ So the wait gives way. The app may ask again with a new seed at any time.
 ## The test
 
 `test_a_rider_resumes_in_a_cell_that_reaches_no_server_of_the_old_one` in `tests/sim/test_limits_of_time.py` is expected to fail.
+
+## A second reading
+
+The argument stands. Having the phone confirm each ack before the old cell commits the next leaves the last ack just as uncertain. Saving every token at every station that a rider might reach would stop the old cell at the cut instead.
+A request that is only [repeated after a retention](old-request-waits-for-a-closed-cell.md) now starts over. A reply under way does not.

@@ -1,6 +1,6 @@
 # A repeated request waits for a cell that is closed or down, long after its reply expired
 
-State: open
+State: fixed
 
 Found by: a tester of moves, at a80451e8
 
@@ -12,10 +12,24 @@ A client repeated a request at a healthy cell. The cell that first answered it h
 
 Neither client ages the place of a reply, so it asks for a move from the old cell for as long as it remembers the request.
 
-## Why it is open
+## The fix
 
-No fix was built, since none was small enough to be tested before the release. A fixed age in the clients was rejected: the retention is the operator's choice, and counts only time in which the cell serves. A phone that forgot a place too soon could be shown a second, different reply to one request, which is worse than a wait.
+The client says how long ago the reply had its last token. The old cell is still asked first. If it does not answer, and that time is over `retention_s`, the new cell says so, and the client starts over.
+After a day, the longest retention, it starts over at once.
+
+Silence does not show that the first reply has expired, since a dead cell's clock stands still. So the client keeps the length and hash of what it showed, and shows nothing of the new reply until it has repeated that.
+If it differs, the app gets a contradiction and no token, and may ask again. A reply that is under way never starts over.
+
+| Option | Why not |
+| --- | --- |
+| Forget a place after a fixed time | The retention is the operator's, and an app could be shown a second, different reply |
+| Wait until the old cell is known to have expired it | A dead cell never says so, so a fixed request would fail everywhere for as long as the client ran |
+
+## What it cost
+
+The tester's request is now served in 2.0 s, whether the cell was removed or dead. Its first token waits until all that was shown before has been made again.
+If the old cell returns, both cells have a copy, as they do after [a restarted app's ask](copy-left-by-a-move.md).
 
 ## The tests
 
-`tests/client/test_places.py` has an expected failure.
+`tests/sim/test_asking_again.py`, `tests/client/test_places.py`, and the last two scripts of `tests/vectors/again.json`.

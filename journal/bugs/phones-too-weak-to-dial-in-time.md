@@ -18,3 +18,8 @@ Two limits are choices. One phone gets twelve equal shares at most, since weakne
 ## The test
 
 `test_phones_resume_when_the_radio_comes_back_with_a_very_weak_signal` in `tests/sim/test_limits_of_time.py` is expected to fail.
+
+## A second reading
+
+A smaller handshake would only move the limit. In 5 s that uplink carries 6,250 bytes, or 208 a phone. Even a protocol that sent one bare UDP packet with a session's id, 40 bytes, would fail at a channel of 0.0019.
+The server cannot send unasked, since the phones' links and perhaps their addresses are gone. Admission cannot help either: until the radio drops, a run in which it comes back strong is the same as one in which it does not.

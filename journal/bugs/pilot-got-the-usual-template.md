@@ -15,7 +15,7 @@ The gateway had one model: the first station's, or the file's `[model]`.
 ## The fix
 
 Each cell has its own name, template and context, for `chat` and `samples` too. A move to a model with another tokenizer, or one that is not on the machine, is refused. A request that was written for one model and admitted after a move to another gets a 503.
-[A model that changes under a running gateway](running-client-keeps-its-template.md) is another bug, and is open.
+[A model that changes under a running gateway](running-client-keeps-its-template.md) was another bug.
 
 ## What it cost
 

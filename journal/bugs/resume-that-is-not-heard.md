@@ -1,6 +1,6 @@
 # A resume waits for as long as only the way up to the primary is cut
 
-State: open
+State: partly fixed; a phone whose handshake took over 0.8 s still waits
 
 Found by: the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too.
 
@@ -12,11 +12,21 @@ A rider moved, and had just had the new primary's `Status` when the way up to th
 
 A phone judges a link by what it hears, and heartbeats kept coming. So it only repeated its `Resume` there. It opens no spare before a token comes, and asks for no relay while it hears the primary. The primary knew of no seat to miss it from.
 
-## What was tried
+## The fix
 
-Nothing was built. The phone could send an `Enquire` behind a resume that has had no answer for a second, and give the link up if no `Kept` comes.
-But that is also what a phone sees while a whole cell's resumes queue on a thin uplink, and then every phone would add a handshake. Such a rule needs measuring on crowded failovers and trains, and time ran out for that.
+A rider who moves in has just made a handshake, which is several times the size of a resume. If that took under 0.8 s, a lack of any answer is unlikely to be a crowded uplink.
+So she ignores that link's heartbeats until something else comes on it, and sends an `Enquire` after 0.25 s, which any server answers at once. The usual rules then dial a standby after 1.25 s, and ask it for a relay.
 
-## The test
+Doing that for every resume was rejected. A whole cell's resumes queue on a thin uplink in a failover, and every phone would add a handshake.
 
-`tests/sim/test_unheard_phone.py`, which is expected to fail with the cut, and passes without it.
+## What it cost
+
+One small message for a move that takes over 0.25 s. Thirty seeds of `chaos --only train`, with up to 997 phones in a cell, had no late wait with the fix.
+
+## What is left
+
+A phone with a slower handshake takes the silence for its own queue, and waits as before. So does one that comes back to its own cell after it has lost its seat.
+
+## The tests
+
+`tests/sim/test_unheard_phone.py`, whose slow handshake is expected to fail, and the last three scripts of `tests/vectors/relays.json`.

@@ -1,6 +1,6 @@
 # A client keeps its chat template when its cell gives another model
 
-State: open
+State: fixed
 
 Found by: a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester, at 893e1479
 
@@ -13,10 +13,33 @@ With one of a pilot's two servers down, the station gives the usual model. A gat
 
 A client reads the template once for each station, and nothing tells it which model admitted a request.
 
-## What is left to try
+## The fix
 
-A request could name its template, and each engine declare its own, so that the cell refuses a mismatch and the client looks its station up again. That changes both clients and the servers' messages, and was not built. Looking again on a timer would only shorten the fault.
+Each engine declares a *wording*: checksums of its chat template and of its model's name. A request carries the wording that it was written for, and the cell compares the two wherever it chooses an engine.
+That includes a resume or a handover before the first token. Such a reply keeps the engine that admitted it, if that is in reach.
 
-## The test
+Otherwise the answer is `other_model`, which names servers that run the cell's model. They are needed because a server publishes only its own model's files, and a pilot's home may be giving the usual model.
+The gateway, `chat`, `samples` and the JavaScript client fetch that text and write the chat again. A Python app writes its own prompts, so it gets `OtherModelError` and a new `client.text`.
+Its requests name the text that it last took from there. So an app that keeps the old one goes on failing, and one that sends only plain prompts never does.
 
-The last test of `tests/gateway/test_as_asked.py` is expected to fail.
+| Option | Why not |
+| --- | --- |
+| Look the station up again on a timer | It only shortens the fault, and a look gives the server's model and not the cell's |
+| Give an old client the old model while two servers run it, as for tokenizers | A running gateway would never get its station's pilot, and a pilot's client would get it at every station nearby |
+| Deny the phone | Every gateway would need a restart whenever a pilot lost a server |
+
+## A wrong guess
+
+The first fix left plug-ins unchecked, since their templates are code. Its tester changed only a plug-in's argument, and got the old template.
+A plug-in's checksum is now that of three sample chats. Digits and the names of days and months are left out, since many templates give the date.
+
+## What it cost
+
+Up to 12 bytes in each ask. The first request after a change waits for a round trip and for the new tokenizer to load, which was not timed. A caller who names a model that the cell has stopped giving gets a 404.
+
+Clients of 0.5.0 send no wording, and are served as before. Two templates of a plug-in that differ only in digits look alike, unless it sets `template_sum`.
+A plug-in's argument may hold a key, so it is not in the name's checksum. If only that changes, a gateway goes on showing the old one in `model`.
+
+## The tests
+
+`tests/sim/test_wording.py`, the last two of `tests/gateway/test_as_asked.py`, `tests/plugin/test_template.py`, and three in `clients/js/test/station.test.js`.
