@@ -114,7 +114,8 @@ class ErasureStore(Records):
             self._compare(parts, stored, {})
 
     def _compare(self, parts: list[int], stored: StoredErasures, ages_s: dict[bytes, float]) -> None:
-        self.take(stored.packed, ages_s)
+        self._erasures.note_ages(ages_s, self._clock.time())
+        self._erasures.add(stored.packed)
         self._sums = sums = stored.sums or b""
         self._listed.update(each for part, each in enumerate(unpack(sums, SUM_BYTES)) if part in parts)
         self._write(writes(parts, stored, self._erasures.packed(parts)), self._clock.time() >= self._put_back_at)
