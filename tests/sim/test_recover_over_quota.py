@@ -34,7 +34,6 @@ def test_a_primary_tries_the_store_again_before_it_steps_down(sim, monkeypatch):
     sim.run_until(lambda: sim.serving() and not sim.record(0).unmerged, 5, "the doubt to end")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recover-on-a-store-over-its-quota.md")
 def test_a_quota_that_trips_just_after_that_try_stops_nothing_either(sim, monkeypatch):
     monkeypatch.setattr(RecordClient, "swap", lambda client, *swap: sim.world.after(0.01, lambda: swap[-1]("quota")))
     go_on_without(sim, "s1")

@@ -49,6 +49,7 @@ class Doubt:
         self._primary = primary
         self._table = primary.table
         self._asked_at = self._heard_at = -inf
+        self._given_up: tuple[str, ...] = ()
         self._ending = self._ran_out = False
         self._waiting: dict[bytes, float] = {}  # by session: when it was last told to
 
@@ -189,7 +190,8 @@ class Doubt:
             self._asked_at = now
             self._waiting = {name: at for name, at in self._waiting.items() if now < at + AUDIT_S}
             if now > self._heard_at + GIVE_UP_S:
-                self.returned_at = None
+                self._primary.census.without -= set(self._given_up)
+                self.returned_at, self._given_up = None, ()
             for name in self.missing:
                 self._context.send(name, PreVote(self._context.cell, 0, founding=True))
 
@@ -203,8 +205,21 @@ class Doubt:
             if witness.known is None and name not in (*self._context.candidates, *self._context.former()):
                 self._primary.census.without |= {name}  # a founding lacked only its word that it has no copy
 
+    def lacks_only(self, names: frozenset[str]) -> bool:
+        """Giving up a site's machines changes the record's site too, which takes a recovery."""
+        return bool(names) and names == set(self.missing) and not self._primary.membership.record.site
+
+    def give_up(self, now: float) -> None:
+        """An operator's word that the missing are gone. This epoch has leapt past theirs, so a census will do."""
+        if not self._ending:
+            self._heard_at, self.returned_at, self._given_up = now, self.returned_at or now, self.missing
+            self._primary.census.without |= set(self.missing)
+
     def _end(self) -> None:
-        self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} has answered")
+        for name in self._given_up:
+            self.met(name, None, None)
+        why = "was given up" if self._given_up else "has answered"
+        self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} {why}")
         self.missing, self._waiting = (), {}
         self.drop_short()
         self.void_waits()

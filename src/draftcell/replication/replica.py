@@ -75,7 +75,9 @@ class Replica:
         role, now = self.role, self.context.clock.time()
         given_up = without.intersection(self.awaited)
         self.context.go_on_without(without)
-        if (
+        if isinstance(role, Primary) and role.serving(now) and role.doubt.lacks_only(given_up):
+            role.doubt.give_up(now)
+        elif (
             isinstance(role, Primary)
             and given_up
             and not (role.serving(now) and (records_failure or role.membership.trouble))
