@@ -19,6 +19,8 @@ from draftcell.gateway.bodies import ChatBody, Shared
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.standin.words import Words
 from draftcell.protocol.nesting import MAX_DEPTH
+from draftcell.protocol.phone import OTHER_MODEL, OtherModel
+from draftcell.protocol.wording import Wording
 from draftcell.settings import ModelSettings, PilotSettings
 
 
@@ -45,6 +47,21 @@ async def test_a_gateway_that_moves_takes_the_new_stations_template_or_stays():
             moved = await http.put(str(sdk.base_url).replace("v1/", "station"), json={"cell": number})
             answer = await sdk.chat.completions.create(**CHAT | {"model": "any"})
             assert (moved.status, answer.model, cell.requests[-1].text[:4]) == (status, name, start)
+
+
+@pytest.mark.parametrize("first", ["names it", "lists the models"])
+@in_loop
+async def test_an_idle_gateway_learns_of_a_new_model_when_a_caller(first):
+    async def load(other):
+        cell.answer = None
+        return Model("new", Shouted(), None, other.wording)
+
+    stations = Stations({}, 0, models={0: Model("old", Words(), None, Wording(1, 1))}, load=load)
+    async with serving(stations=stations) as (cell, sdk):
+        cell.answer = lambda ticket: OtherModel(ticket, OTHER_MODEL, "", Wording(2, 2), [])
+        name = "new" if first == "names it" else (await sdk.models.list()).data[0].id
+        answer = await sdk.chat.completions.create(**CHAT | {"model": name})
+        assert (answer.model, cell.requests[-1].text[:4]) == ("new", "USER")
 
 
 def test_a_fleet_file_gives_each_cell_its_own_model(tmp_path, monkeypatch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
@@ -26,7 +27,7 @@ from draftcell.gateway.events import stream
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
 from draftcell.gateway.metrics import OK, Call, Metrics
-from draftcell.gateway.pool import SEAT_WITHIN_S, Pool
+from draftcell.gateway.pool import PROBE_S, SEAT_WITHIN_S, Pool
 from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory, SealedError
@@ -36,10 +37,12 @@ from draftcell.models.text import Text
 from draftcell.net.callers import callers
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
 from draftcell.protocol.requests import TOO_LONG, objection
+from draftcell.protocol.wording import Wording, checksum
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
 WRITINGS = 3  # of one request, since the cell's model may change again meanwhile
+NO_MODEL = Wording(name=checksum(""))
 COMPLETION_TOKENS = 256
 RESPONSE_TOKENS = 1024  # the Agents SDK sets no limit, and raises if a response reaches one
 NO_STAFF = "service_tier cannot be priority, since this gateway has neither --staff-phones nor --staff-token-file"
@@ -92,6 +95,7 @@ class Gateway:
         self._memory = Memory()
         self._metrics = Metrics(pool, ROUTES)
         self._draining = False
+        self._looking: asyncio.Task[None] | None = None
         self._under_way: set[asyncio.Future[None]] = set()
 
     @property
@@ -157,11 +161,35 @@ class Gateway:
         return web.json_response(msgspec.to_builtins(await self._pool.run("", _shared)))
 
     async def _models(self, http: web.Request) -> web.Response:
+        await self._look_at_model()
         return web.json_response({"object": "list", "data": [self._listing()]})
 
     async def _one_model(self, http: web.Request) -> web.Response:
+        await self._look_at_model()
         self._named(http.match_info["name"], [self._model])
         return web.json_response(self._listing())
+
+    async def _look_at_model(self) -> None:
+        """A cell names its model in answer to a request that fits none. Callers share one look."""
+
+        async def ask(client: Client) -> None:
+            with client.ask(
+                Request("?", secrets.randbits(63), 1), new=True, seat_within_s=0, wording=NO_MODEL
+            ) as reply:
+                await reply.admission()
+
+        async def look(stations: Stations) -> None:
+            with contextlib.suppress(TimeoutError, ClientError, ApiError):  # the last word then stands
+                try:
+                    await asyncio.wait_for(self._pool.run("", ask), PROBE_S)
+                except OtherModelError as other:
+                    if not other.wording.fits(stations.model.wording):
+                        await stations.follow(other)
+
+        if self._stations is not None and self._stations.load is not None:
+            if self._looking is None or self._looking.done():
+                self._looking = asyncio.create_task(look(self._stations))
+            await asyncio.shield(self._looking)
 
     def _listing(self) -> dict[str, object]:
         return {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
@@ -223,6 +251,13 @@ class Gateway:
                 return await answer(models)
             except OtherModelError as other:
                 models = [await stations.follow(other)]
+            except ApiError as error:
+                if error.status != HTTPStatus.NOT_FOUND:
+                    raise
+                await self._look_at_model()
+                if stations.model in models:
+                    raise
+                models = [stations.model]
         raise UnavailableError("the cell's model keeps changing")
 
     async def _answer(
