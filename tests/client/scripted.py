@@ -5,7 +5,7 @@ from itertools import count
 
 import msgspec
 
-from draftcell.client.errors import ContradictionError, DeniedError
+from draftcell.client.errors import ContradictionError, DeniedError, UnavailableError
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
 from draftcell.protocol import phone as wire
@@ -137,7 +137,7 @@ class World(Listener):
 
     def ended(self, error):
         names = {type(None): "finished", ContradictionError: "contradiction", DeniedError: "denied"}
-        self.outcome = names.get(type(error)) or error.code
+        self.outcome = (names | {UnavailableError: "unavailable"}).get(type(error)) or error.code
 
     def play(self, steps):
         for number, step in enumerate(steps):

@@ -3,7 +3,7 @@
 const PLACES_KEPT = 256;
 export const LONGEST_RETENTION_MS = 86_400_000;
 
-const NOWHERE = { session: null, cell: 0, shown: false, servedOn: 0, length: 0, textHash: 0, unchecked: false };
+export const NOWHERE = { session: null, cell: 0, shown: false, servedOn: 0, length: 0, textHash: 0, sure: false };
 
 const spelled = (request) => JSON.stringify({ ...request, seed: null });
 
@@ -13,12 +13,11 @@ export class Places {
   /**
    * Its `session`, the `cell` that last admitted it, whether it has been `shown` any token, and the date it was last
    * `servedOn`. `length` and `textHash` are of the most that the app has been given, which it may be `sure` of. The
-   * `terms` are those of a `Voucher`. An `unchecked` reply began again
-   * without its cell's word, and has yet to repeat those tokens.
+   * `terms` are those of a `Voucher`.
    */
   of(request) {
     const same = ({ request: other }) => `${other.seed}` === `${request.seed}` && spelled(other) === spelled(request);
-    const place = this.#latest.find(same) ?? { request, ...NOWHERE, sure: false, terms: new Map() };
+    const place = this.#latest.find(same) ?? { request, ...NOWHERE, terms: new Map() };
     this.#latest = [place, ...this.#latest.filter((other) => other !== place)].slice(0, PLACES_KEPT);
     return place;
   }

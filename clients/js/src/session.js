@@ -1,7 +1,7 @@
 // One request's side of the protocol: asking, resuming, taking acks and sending drafts.
 import { Chain } from "./chain.js";
 import { PhoneError } from "./error.js";
-import { LONGEST_RETENTION_MS } from "./places.js";
+import { LONGEST_RETENTION_MS, NOWHERE } from "./places.js";
 import { crc32 } from "./quoting.js";
 import { Tree } from "./tree.js";
 import { pack } from "./wire.js";
@@ -29,8 +29,6 @@ export class Session extends EventTarget {
   wording;
   /** Tokens are coming, or the phone has been told to wait, so a handshake holds up nothing urgent. */
   wantsSpares = false;
-  /** The app may have no token yet, since the place is unchecked. */
-  withheld = false;
 
   #ticket;
   #nextTicket;
@@ -41,6 +39,8 @@ export class Session extends EventTarget {
   #links;
   #cell;
   #place;
+  /** The place of a reply that this one has yet to repeat. */
+  #first = null;
   /** Known once it is admitted. */
   #id = null;
   /** How many tokens an earlier page had. It may have been shown more, until an ack with tokens has come. */
@@ -80,16 +80,19 @@ export class Session extends EventTarget {
     this.#hadBefore = earlier?.tokens.length ?? 0;
     if (earlier?.session) {
       this.#id = place.session = earlier.session;
-      place.cell = earlier.cell;
+      [place.cell, place.servedOn] = [earlier.cell, Date.now()];
       this.chain.final.push(...earlier.tokens);
     }
     place.shown ||= this.#hadBefore > 0;
-    this.withheld = place.unchecked && !this.#id;
     drafting.restart(this);
   }
 
   get running() {
     return !this.finish && !this.error;
+  }
+
+  get withheld() {
+    return this.#first !== null;
   }
 
   /** The tokens that the app may have. */
@@ -114,7 +117,12 @@ export class Session extends EventTarget {
     this.#cell = cell;
     this.#links = links;
     this.#refused = false;
-    if (!this.#id && this.#resumed && Date.now() > this.#place.servedOn + LONGEST_RETENTION_MS) this.#startOver(true);
+    if (this.withheld) {
+      const message = "the rider moved while a silent cell's reply was being made anew; ask again";
+      return this.end({ error: new PhoneError("unavailable", message) });
+    }
+    const place = this.#place;
+    if (!this.#id && !place.shown && Date.now() > place.servedOn + LONGEST_RETENTION_MS) place.session = null;
     this.switched();
   }
 
@@ -202,6 +210,12 @@ export class Session extends EventTarget {
     return vouch;
   }
 
+  /** By earlier asks of this request. */
+  get #knowsAllShown() {
+    const { sure, session, length } = this.#place;
+    return Boolean(sure && session && length > 0 && length >= this.#hadBefore);
+  }
+
   get #hasAll() {
     return this.#acked && !this.withheld && this.chain.final.length >= this.#hadBefore;
   }
@@ -211,9 +225,12 @@ export class Session extends EventTarget {
    * resumes from where it had got to. The cell is then sure of the reply, and can give it all.
    */
   #prove(reason) {
-    const { sure, session, length, unchecked } = this.#place;
-    const known = sure && session && length > 0 && length >= this.#hadBefore && !unchecked;
-    if (this.#id || this.#proving !== null || !known || !(this.#doubtThere || this.#links.primary?.status.doubt))
+    if (
+      this.#id ||
+      this.#proving !== null ||
+      !this.#knowsAllShown ||
+      !(this.#doubtThere || this.#links.primary?.status.doubt)
+    )
       return false;
     [this.#proving, this.#ticket] = [reason, this.#nextTicket()];
     return true;
@@ -225,22 +242,23 @@ export class Session extends EventTarget {
     this.ask();
   }
 
-  /** The app did ask, so it may. If the first reply may still exist, the app must never be shown another. */
-  #startOver(unchecked) {
-    const place = this.#place;
-    [place.session, place.length, this.#ticket] = [null, unchecked ? place.length : 0, this.#nextTicket()];
-    place.unchecked = this.withheld = place.length > 0;
-    this.#proving = null;
+  /**
+   * The app did ask, so it may. But a first reply that may still exist stays the request's, until this one has repeated
+   * it. Another text is neither shown, nor carried to a cell where it could replace the first.
+   */
+  #startOver({ expired }) {
+    [this.#ticket, this.#proving] = [this.#nextTicket(), null];
+    if (this.#place.length > 0 && !expired) [this.#first, this.#place] = [this.#place, { ...NOWHERE }];
+    else Object.assign(this.#place, { session: null, length: 0 });
   }
 
-  /** False, and only once, if the reply that began again turns out to be another. */
-  #repeatsFirstReply(finished) {
-    const [place, { final }] = [this.#place, this.chain];
-    if (!finished && final.length < place.length) return true;
-    place.unchecked = false;
-    this.withheld = final.length < place.length || hashOf(final.slice(0, place.length)) !== place.textHash;
-    if (this.withheld) place.length = 0;
-    return !this.withheld;
+  #mayRepeat(first, finished) {
+    const { final } = this.chain;
+    if (final.length < first.length) return !finished;
+    if (hashOf(final.slice(0, first.length)) !== first.textHash) return false;
+    this.#place = Object.assign(first, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
+    this.#first = null;
+    return true;
   }
 
   /** The first token settles a reply's model. */
@@ -260,7 +278,7 @@ export class Session extends EventTarget {
 
   #fail({ code, message, wording, servers }) {
     if (code === "unknown_session" && !this.#id && this.#resumed) {
-      this.#startOver(false);
+      this.#startOver({ expired: true });
       this.ask();
     } else {
       const savedDiffers = code === "text_differs" && !this.#acked;
@@ -286,8 +304,8 @@ export class Session extends EventTarget {
   }
 
   #wait({ reason, term }) {
-    if (reason === LONG_SILENT && !this.#id && this.#resumed) {
-      this.#startOver(true);
+    if (reason === LONG_SILENT && !this.#id && this.#knowsAllShown) {
+      this.#startOver({ expired: false });
       return this.ask();
     }
     if (term && `${term}` !== `${this.#doubtThere}`) {
@@ -350,8 +368,8 @@ export class Session extends EventTarget {
       if (this.#orderedAt !== null) this.#drafting.turned(this.#progressAt - this.#orderedAt, won);
     }
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
-    if (this.withheld && !this.#repeatsFirstReply(ack.finish !== 0)) {
-      const message = "the first reply's cell does not answer, and this one gives another; ask again to have it";
+    if (this.#first && !this.#mayRepeat(this.#first, ack.finish !== 0)) {
+      const message = "the first reply's cell does not answer, and this one gives another; ask with a new seed";
       return this.abandon(new PhoneError("contradiction", message));
     }
     if (ack.finish !== 0) {

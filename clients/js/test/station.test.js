@@ -47,6 +47,7 @@ function fleet(t) {
     }
     send(bytes) {
       const { type, station, cell } = decode(bytes);
+      faults.heard?.(type);
       if (faults.removed && cell === 0) return this.onclose({ reason: "this server does not hold cell 0" });
       const reason = station === "nowhere" ? "denied: there is no such station" : this.fault;
       if (reason) return this.onclose({ reason });
@@ -215,3 +216,14 @@ for (const [how, answer] of Object.entries({
     assert.equal(promptOf(await rider()), "usual");
   });
 }
+
+test("a request whose saved reply is at another cell is resumed from there", { timeout: 20_000 }, async (t) => {
+  const { faults, rider } = fleet(t);
+  const [client, chat] = [await rider(), { messages: [{ role: "user", content: "Hi" }], seed: 1 }];
+  const first = client.chat(chat);
+  first.cancel();
+  client.resume({ ...first.saved, session: Array(12).fill(0), cell: 7 }).cancel();
+  const sent = new Promise((resolve) => (faults.heard = (type) => ["Ask", "Resume"].includes(type) && resolve(type)));
+  client.chat(chat);
+  assert.equal(await sent, "Resume");
+});

@@ -187,6 +187,11 @@ class Links:
     def safe(self, servers: Sequence[str]) -> list[str]:
         return no_weaker(servers[:MOST_MEMBERS], self._seeds)
 
+    def to_ask(self, named: Sequence[str]) -> list[str]:
+        """Those servers, but first the ones that the phone is known to reach, which may do as well."""
+        reached = sorted((url for url, line in self._lines.items() if line.status), key=lambda url: url not in named)
+        return list(dict.fromkeys([*reached, *self.safe(named)]))
+
     def relocate(self, servers: Sequence[str]) -> None:
         if self.astray and {*servers} - self._failed:
             self._members = self._seeds = list(servers)

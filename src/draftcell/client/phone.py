@@ -164,7 +164,7 @@ class Phone:
         old_links.close()
         if session := self.session:
             session.use(self.links, cell)
-            self.links.need(True)
+            self.links.need(not session.over)
 
     def close(self) -> None:
         self.cancel()

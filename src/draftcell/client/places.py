@@ -19,7 +19,6 @@ class Place:
     text_hash: int = 0  # of that
     sure: bool = False  # so it is worth vouching for
     terms: Terms = field(default_factory=dict)
-    unchecked: bool = False  # it began again without its cell's word, and has yet to repeat those tokens
 
 
 class Places:

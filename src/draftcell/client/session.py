@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from draftcell.client.drafting import LARGEST_COUNT, Drafting
-from draftcell.client.errors import ClientError, ContradictionError, OtherModelError, RequestError
+from draftcell.client.errors import ClientError, ContradictionError, OtherModelError, RequestError, UnavailableError
 from draftcell.client.links import TICK_S, Links
 from draftcell.client.places import LONGEST_RETENTION_S, Place
 from draftcell.client.quoting import Quoter
@@ -127,10 +127,14 @@ class Session:
         self._retry: Timer | None = None
         self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
         self._proving: str | None = None  # why it was put off, while it vouches for what an earlier ask showed
-        self.withheld = place.unchecked
+        self._first: Place | None = None  # of a reply that this one has yet to repeat
         voucher.go_on_from(place.terms)
-        if self._resumed is not None and clock.date() > place.served_on + LONGEST_RETENTION_S:
-            self._start_over(unchecked=True)
+        if self._resumed is not None and not place.shown and clock.date() > place.served_on + LONGEST_RETENTION_S:
+            place.session = None
+
+    @property
+    def withheld(self) -> bool:
+        return self._first is not None
 
     @property
     def shown(self) -> list[int]:
@@ -147,6 +151,8 @@ class Session:
         self._links = self.draft.links = links
         self._cell = cell
         self._cancel_retry()
+        if self.withheld:
+            self.end(UnavailableError("the rider moved while a silent cell's reply was being made anew; ask again"))
 
     def switched(self) -> None:
         if self.id is not None or self._retry is None:
@@ -182,9 +188,9 @@ class Session:
         elif self._proving is not None:
             self._give_up_proof()
         elif isinstance(message, OtherModel):
-            self.end(OtherModelError(message.message, message.wording, self._links.safe(message.servers)))
+            self.end(OtherModelError(message.message, message.wording, self._links.to_ask(message.servers)))
         elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
-            self._start_over(unchecked=False)
+            self._start_over(expired=True)
             self._ask()
         elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
@@ -216,7 +222,7 @@ class Session:
         So the phone resumes from where it had got to. The cell is then sure of the reply, and can give it all.
         """
         place, status = self._place, self._links.primary and self._links.primary.status
-        known = place.sure and place.session and place.length and not place.unchecked
+        known = place.sure and place.session and place.length
         if self.id is None and self._proving is None and known and (self._doubt_there or (status and status.doubt)):
             self._proving, self.ticket = reason, self._next_ticket()
             return True
@@ -227,22 +233,23 @@ class Session:
         self._proving, self._place.sure, self.ticket = None, False, self._next_ticket()
         self._ask()
 
-    def _start_over(self, unchecked: bool) -> None:
-        """The app did ask, so it may. If the first reply may still exist, the app must never be shown another."""
+    def _start_over(self, expired: bool) -> None:
+        """The app did ask, so it may. But a first reply that may still exist stays the request's, until this one has
+        repeated it. Another text is neither shown, nor carried to a cell where it could replace the first.
+        """
         place, self.ticket, self._proving = self._place, self._next_ticket(), None
-        place.session, place.length = None, place.length * unchecked
-        place.unchecked = self.withheld = place.length > 0
+        if place.length and not expired:
+            self._first, self._place = place, Place()
+        else:
+            place.session, place.length = None, 0
 
-    def _repeats_first_reply(self, finish: Finish) -> bool:
-        """False, and only once, if the reply that began again turns out to be another."""
-        place, tokens = self._place, self.tokens
-        if finish or len(tokens) >= place.length:
-            place.unchecked = False
-            if len(tokens) < place.length or hash_of(array("I", tokens[: place.length])) != place.text_hash:
-                place.length = 0
-                return False
-            self.withheld = False
-        return True
+    def _may_repeat(self, first: Place, finish: Finish) -> bool:
+        if len(self.tokens) < first.length:
+            return not finish
+        if same := hash_of(array("I", self.tokens[: first.length])) == first.text_hash:
+            first.session, first.cell, first.served_on = self.id, self._cell, self._clock.date()
+            self._first, self._place = None, first
+        return same
 
     def _ask(self, repeats: int = 0) -> None:
         """Each repeat waits twice as long, since on a thin uplink it only queues behind the one before."""
@@ -324,9 +331,9 @@ class Session:
         tokens += new
         if new:
             self._place.shown, self._place.served_on = True, self._clock.date()
-        if self.withheld and not self._repeats_first_reply(ack.finish):
+        if self._first is not None and not self._may_repeat(self._first, ack.finish):
             self._contradicted(
-                "the first reply's cell does not answer, and this one gives another; ask again to have it"
+                "the first reply's cell does not answer, and this one gives another; ask with a new seed"
             )
             return
         if ack.finish:
@@ -359,8 +366,8 @@ class Session:
         self._listener.refused(refusal.reason, retry_s)
 
     def _wait(self, wait: Wait) -> None:
-        if wait.reason == LONG_SILENT and self.id is None and self._resumed is not None:
-            self._start_over(unchecked=True)
+        if wait.reason == LONG_SILENT and self.id is None and self._place.sure and self._place.length:
+            self._start_over(expired=False)
             self._ask()
         elif isinstance(wait, Doubted) and wait.term != self._doubt_there:
             self._doubt_there = wait.term

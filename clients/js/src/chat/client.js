@@ -181,10 +181,12 @@ class Client {
   }
 
   /** Takes the text of the model that the cell has said it gives, unless the rider moves meanwhile. */
-  async #learn(other) {
+  async #learn({ wording, servers: named }) {
+    // A phone that is relayed may reach none of those, and its relay may do as well.
+    const servers = [...new Set([this.primary ?? [], named].flat())];
     const [{ signal }, at, last] = [this.#closing, this.#station, this.#text];
     const lastHash = this.#textFrom.hashOf(TEXT);
-    const found = await Station.ofModel({ ...this.#options, signal }, other);
+    const found = await Station.ofModel({ ...this.#options, signal }, { wording, servers });
     const text = found.hashOf(TEXT) === lastHash ? last : await textAt(found, this.#options.patienceMs, signal);
     signal.throwIfAborted();
     if (at === this.#station) this.#use((this.#modelAt = found), text);
