@@ -1,6 +1,6 @@
 # A recovery loses text that only a forgotten former candidate holds
 
-State: partly fixed
+State: fixed
 
 Found by: `chaos`, seed 60006102 of the fleet `third`, at 260a3adc; on real servers, by a tester of the core, at 8abbf692
 
@@ -30,9 +30,9 @@ It also asked nobody if one candidate had a whole but old copy, and nothing ever
 On the nine real servers the rider now waits, and gets all 31 tokens once the former home wakes. The seed passes with no new excuse, though larger records shift its faults by up to 0.9 s.
 So a script holds its case too: `test_so_do_candidates_whose_whole_copies_are_from_before_it_was_one`.
 
-## What is left
+## A server that every list has forgotten
 
-The store and every candidate are restored from before a server became a candidate, it has since ceased to be one, and it is silent. Until it returns and offers its copy, a rider may be told that her reply is unknown.
+The store and every candidate are restored from before a server became a candidate, it has since ceased to be one, and it is silent. Until it returns and offers its copy, a rider was told that her reply was unknown.
 
 No server that is asked can tell these apart:
 
@@ -41,14 +41,13 @@ No server that is asked can tell these apart:
 
 Every running process and every byte in reach is the same. To be right in the first, a cell must doubt any dead server of the fleet after every power cut. With five always dead, no cell would ever leave its doubt.
 
-A founding has a like limit. If some server saw the cell being added, and nobody who answers remembers other candidates, silent servers get 2 s. A wrong guess there also ends with an offer.
+But in the first a phone resumes text that the cell lacks. For one `retention_s` after a recovery or a founding, such a resume now waits until every server that the record does not name has said that it has no copy, or has been merged (`replication/outsiders.py`).
+They are asked eight at a time, and only once a phone needs it. No other rider waits.
 
-## The test
+The cost falls on fleets of more than eight. While any of those servers is dead, a resume of a reply that really has expired waits for its error, for up to that `retention_s`. With all of 20 servers up, the first such error came within 2 s. A rider who has been erased gets hers at once.
 
-`tests/sim/test_holders.py`. What is left is its expected failure.
+The first plan had the phone name the term of its last ack. That would spare the expired reply its wait, but it changes both clients and does nothing for phones of 0.5.0, so it was not built.
 
-## A second reading
+## The tests
 
-It stands for what the servers know, but the phone differs: only in the first history did it get an ack from X.
-A resume could name the server and term of its last ack, and a cell that does not know that term could hold that one reply until the server answers. No other rider would wait.
-That is left to try, and was not built. It would not help a phone of 0.5.0, or an app that has kept nothing.
+`tests/sim/test_holders.py`.

@@ -1,6 +1,6 @@
 # A cell stops if its only listed standby fails while the store is down
 
-State: open
+State: fixed
 
 Found by: a tester of the network, at 8abbf692
 
@@ -12,9 +12,6 @@ In a fleet of three, standby b dies, and is unlisted. etcd stops. b returns and 
 
 The record lists only c, and says that no ack skips it. So c may take over with no other copy.
 
-With a fourth candidate the stop is needed. The primary and b cannot tell a dead c and a dead store from a cut with both on its far side. There c takes over and lists the fourth, as it must within 5 s, and both sides would acknowledge.
-With exactly three it is not needed in principle, since c could commit nothing without one of them.
-
 ## What was tried
 
 In a fleet of three, the record went on naming b's dead process as its reserve, and allowed skips. That is three lines, and the cell then rode out this fault in the simulator.
@@ -22,15 +19,18 @@ In a fleet of three, the record went on naming b's dead process as its reserve, 
 But c can then no longer vouch for the cell alone. If the primary died while b was away, b's return gave a cell in doubt, where it now gives a sound one. Some riders would then wait until the dead primary returned, with etcd up.
 That seemed the likelier fault and the longer wait, so the change was not kept.
 
-A fix with neither cost would have c promise, by confirming a write, not to take over without merging b. That changes the rule for acks, and the simulator's check of it. It was not built.
+## The fix
 
-A primary's SIGTERM with etcd down stops the cell as well, since every handover is a swap.
+Only c's process and the primary's can take over on that record. So when the store is down and b has caught up, the primary asks c to read the record as if b were its reserve (`replication/cover.py`).
+Once c has agreed, acks may skip it by the usual rule, and a takeover of c's must merge b. c does not agree if a claim of its own may yet land. The next swap ends the agreement.
 
-## The test
+I had thought that this needed a fleet of exactly three. It holds for any number, since c no longer takes over alone. On real servers the rider's wait went from the whole outage to under 0.1 s, in one run.
 
-`tests/sim/test_lone_standby.py` has this as an expected failure, beside the case that the attempt broke.
+It costs this: after such a record, a recovery supposes that any candidate may have saved a notice, so phones that ask for it wait in a few more doubts.
+The model needed no change, as each of its takeovers merges two copies. The simulator's checker now counts the agreed reserve.
 
-## A second reading
+A primary's SIGTERM with etcd down still stops the cell, since every handover is a swap. So does the loss of the only standby before another has caught up: it may be alive, with the store, and taking over.
 
-With four candidates the argument stands, for as long as c may take over alone. With three, which is the fleet that showed it, the fix above is left to try.
-The manual's list of what stops a cell now has this case. That is a weaker promise, and no fix.
+## The tests
+
+`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to.

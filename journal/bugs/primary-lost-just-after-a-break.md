@@ -15,7 +15,13 @@ A server that has lost the store supposes that it was restored, until it sees th
 
 ## Why it is left
 
-No fix was tried, as time ran out. The moment could be made shorter. A standby that simply believed the store could take over on a restored record, beside a primary that it has not heard of.
+The two standbys get the same bytes in these histories:
+
+- The primary and the fourth server are dead.
+- Both are alive, and cut off from the standbys. The primary has listed the fourth, as it must when it loses both standbys, and serves. The store is then restored from before that, and only now do the standbys reach it again.
+
+They had no connection to the store meanwhile, so none broke. Taking over is right in the first, and makes two primaries in the second. That holds for any death before their first reading, so reading sooner would only shorten the moment.
+A primary could decline to replace standbys that have lost the store. That trades this stop for another, whenever two standbys and their way to the store fail together, so it was not built.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # With etcd over its quota, `recover` stopped a cell that was being served
 
-State: partly fixed
+State: fixed
 
 Found by: the second tester of the operator's tools
 
@@ -31,4 +31,7 @@ Each server's probe, one in 4 s, now goes through etcd's log.
 One that tripped in the 4 s before a `recover` still stopped the cell. A serving primary now probes again when it is asked, and does nothing if that fails. The command repeats its call anyway. That costs it one round trip to the store.
 `tests/sim/test_recover_over_quota.py` shows it.
 
-A store that fails between that probe and the claim, a few round trips later, still stops the cell, as it would in any failover. Closing that needs a primary that serves while it takes a census, which I did not build. That file's second test is expected to fail.
+A store that failed between that probe and the claim still stopped the cell. A primary that serves in doubt of just the servers that are given up now does not step down at all.
+Its epoch has already leapt past theirs, so it takes a census of the rest while it serves, as the model always did. That also spares the riders a failover. It is that file's second test.
+
+A cell with a site disk, or one that waits for a census outside a doubt, still needs a new term. A store that fails in that moment stops it, as in any failover.

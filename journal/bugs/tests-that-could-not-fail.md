@@ -8,7 +8,7 @@ Found by: a review of the tests, at 8abbf692
 
 | Gap | Now |
 | --- | --- |
-| A killed server's unsynced writes stay in the kernel, so no real test saw a missing sync | `tests/unsynced.py` rebuilds each folder from what was synced. `tests/disk/test_power_cuts.py` passes, and loses shown tokens once the log's sync or its folder's is taken out. It needs `cc`. |
+| A killed server's unsynced writes stay in the kernel, so no real test saw a missing sync | `tests/unsynced.py` rebuilds each folder from what was synced. `tests/disk/test_power_cuts.py` passes, and loses shown tokens once the log's sync or its folder's is taken out. So it is with the archive and the file of erasures. It needs `cc`. |
 | Simulated servers had no `candidates.json` | It is kept, wiped and restored with the folder. That showed [a bug](restarts-keep-a-former-candidate.md). |
 | The model called none of the product's rules | `tests/model/test_same_rules.py` compares four of them. They agreed. |
 | Nothing caught `forgotten-wins`, `no-new-line` or `mark-first` | They are planted in the real code, in `tests/sim/test_planted_ranks.py` |
@@ -24,4 +24,3 @@ The simulated cases of those commits are in `tests/sim/test_awkward_moments.py`.
 ## What is left
 
 The model's elections, doubts and moves are still its own copies of the rules. Its merge lacks the product's rule that a winner takes no tail from before a move, so only copies that never moved are compared.
-The real power cuts are short, and reach neither the archive nor the file of erasures.

@@ -56,3 +56,4 @@ An epoch can still be used a second time, long after the first, if the store and
 ## A second reading
 
 Cases 1 and 3 stand: the side that must stop gets no different byte.
+Refusing `recover --without` for both of a site's machines was weighed. A station that had burnt down could then never be served again, and its operator would take both out of the fleet file, with the same risk. So the command only refuses machines that answer.

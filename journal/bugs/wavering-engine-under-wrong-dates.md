@@ -1,6 +1,6 @@
 # With an engine that wavers, a forgotten copy can replace shown text
 
-State: open
+State: partly fixed
 
 Found by: the model of saved state, and `chaos`
 
@@ -13,18 +13,23 @@ It needs an engine that gives two texts for one request, and has been seen only 
 
 A third case was listed: a second power cut during a recovery. Ranks ended that, since a stale tail keeps the rank of its own request. A test now cuts the power at six moments of a recovery.
 
-## Why nothing mends it
+## Why no server can choose
 
 For the first, [two histories](../histories-that-never-met.md#what-no-design-can-do) leave the same bytes on every disk but for the dates, and the phone holds X's text in one of them only.
 In the second, the folders do not say which text was shown, and are the same if it was the other.
 
-No server can choose, but the phone could, by its hash. That means keeping both texts until it asks. It was not built: every merge, checksum and file would need several texts for one session.
+## The fix
 
-## The test
+The phone can choose, by its resume's hash. A text that loses a merge is now saved as a session of its own, under an id with one more byte (`sessions/other_texts.py`). So it is copied, erased and expired like any other.
+If a resume matches it and not the winner, the two change places. Up to four are kept for one reply. With a sound engine there are none, so it costs nothing.
 
-`test_a_forgotten_copy_of_another_text_does_not_replace_the_one_that_was_shown_last` in `tests/sim/test_two_histories.py` is expected to fail under wrong dates.
+I first saved them inside the catch-up, which broke the test that a catch-up yields exactly the merge.
 
-## A second reading
+## What is left
 
-The argument shows only that servers cannot choose alone. A resume has the hash of the phone's text, so a fix is left to try: keep the text that loses a merge for one retention, and give it to the phone that names it.
-Saving it as a session under a derived id might spare merges and files a second text. For a phone that asks from position 0, or sends no hash, the argument stands.
+A phone that sends no hash, or resumes from before the texts part, says the same in both histories, so the dates still choose for it.
+A reply that has moved between cells keeps no loser. There a late message could name a text that the rider has given up, and nothing tells it from a new one.
+
+## The tests
+
+`test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has` in `tests/sim/test_two_histories.py`, and the two after it. The last is expected to fail. The upgrade takes the same path, and has no test of its own.
