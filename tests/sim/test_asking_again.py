@@ -54,3 +54,13 @@ def test_it_waits_for_a_dead_cell_only_for_a_retention(later_s, served):
     app.move(4)
     sim.run_for(later_s)
     assert shown and app.ask(5)[: len(shown)] == shown * served
+
+
+def test_one_whose_reply_has_expired_waits_no_longer_than_the_doubts_first_retention():
+    sim = running(1, servers=4, for_s=3, retention_s=15)
+    shown = (app := App(sim)).ask(1)
+    sim.run_for(25)
+    for restart in [sim.faults.inject("kill", machine) for machine in sim.machines.values()][:3]:
+        restart()
+    sim.run_for(13)
+    assert app.ask(8)[: len(shown)] == shown and sim.record(0).unmerged

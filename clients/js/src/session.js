@@ -298,7 +298,7 @@ export class Session extends EventTarget {
       waited_ms: Math.min(Math.round(waitedMs), 2 ** 31 - 1),
       from_cell: cell === this.#cell ? null : cell,
       ...(final.length > 0 && { text_hash: hashOf(final) }),
-      ...(this.#proving !== null && { position: this.#place.length, text_hash: this.#place.textHash }),
+      ...(this.#proving !== null && { position: this.#place.length, text_hash: this.#place.textHash, trial: true }),
       ...(this.#doubtThere && { vouch_there: this.#vouchTo(...this.#doubtThere) }),
     };
   }

@@ -57,7 +57,8 @@ class Departures:
     def _decide(self, service: Service, fetch: Fetch, now: float) -> Fetched:
         """The rider is asking for the session, so its copy here is kept, whatever the answer."""
         primary, session = service.primary, service.primary.table.owned(fetch.phone, fetch.session)
-        request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash, vouch=fetch.vouch)
+        request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash)
+        request.vouch, request.trial = fetch.vouch, fetch.trial
         primary.reinstate(fetch.phone, request)
         answer = Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
         found = fate(primary, fetch.phone, request, fetch.after) if fetch.after else Fate.TAKEN

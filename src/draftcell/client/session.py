@@ -270,7 +270,9 @@ class Session:
             place = resumed, position, waited_ms, from_cell, text_hash
             wording = None if self.tokens else self._wording  # the first token settles a reply's model
             there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
-            data = encode_resume(Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there))
+            resume = Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there)
+            resume.trial = self._proving is not None
+            data = encode_resume(resume)
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
         self._answer_by, self._repeats, pacer = now + answer_s, repeats, self._links.pacer

@@ -446,6 +446,7 @@ class Fetch(Message):
     untaken: Departure | None = None  # from this cell to one that never took the reply
     had: Count = 0  # the moves of any copy that the asker has, which may have begun apart from this one
     vouch: Count = 0  # the rider's, for this cell
+    trial: bool = False  # as in her `Resume`
 
 
 class Fetched(Message):

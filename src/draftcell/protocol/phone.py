@@ -168,6 +168,7 @@ class Vouching(Message, kw_only=True):
 
 class Moving(Vouching, kw_only=True):
     vouch_there: Count = 0  # for the other cell that a `Doubted` named
+    trial: bool = False  # the phone will not wait for this text, so no cell need keep its place
 
 
 class Ask(Vouching, tag=1):

@@ -152,6 +152,8 @@ class Doubt:
 
         If another cell may have the reply, the fleet is told too.
         """
+        if request.trial:
+            return
         context, copy = self._context, self._table.owned(phone, request.session)
         if self.missing:
             self._waiting[request.session] = now

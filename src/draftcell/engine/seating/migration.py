@@ -114,7 +114,7 @@ class Migrations:
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
         migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
         fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
-        fetch.vouch = resume.vouch_there
+        fetch.vouch, fetch.trial = resume.vouch_there, resume.trial
         for name in holders:
             context.send(name, replace(fetch, detour=connection.move_overdue, after=after, untaken=untaken))
         return True
