@@ -94,7 +94,7 @@ class Doubts:
 
     def _denied(self, machine: Machine, hello: Hello, answer: Wait | Refuse | Error) -> None:
         trial, resume = self._trial, self._resumes.get((hello.credential, answer.ticket))
-        if resume is None or not resume.position:
+        if resume is None or not resume.position or resume.trial:
             return
         key = hello.cell if resume.from_cell is None else resume.from_cell, resume.session
         if isinstance(answer, Error):
