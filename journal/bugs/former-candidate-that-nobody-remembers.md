@@ -1,6 +1,6 @@
 # A recovery loses text that only a forgotten former candidate holds
 
-State: fixed
+State: partly fixed
 
 Found by: `chaos`, seed 60006102 of the fleet `third`, at 260a3adc; on real servers, by a tester of the core, at 8abbf692
 
@@ -44,10 +44,15 @@ Every running process and every byte in reach is the same. To be right in the fi
 But in the first a phone resumes text that the cell lacks. For one `retention_s` after a recovery or a founding, such a resume now waits until every server that the record does not name has said that it has no copy, or has been merged (`replication/outsiders.py`).
 They are asked eight at a time, and only once a phone needs it. No other rider waits.
 
-The cost falls on fleets of more than eight. While any of those servers is dead, a resume of a reply that really has expired waits for its error, for up to that `retention_s`. With all of 20 servers up, the first such error came within 2 s. A rider who has been erased gets hers at once.
+The cost falls on fleets of more than eight. While any of those servers is dead, a resume of a reply that really has expired waits for its error, for up to that `retention_s`. With all of 20 servers up, the first such error came within 2 s. A rider who has been erased gets hers at once. `status` names the server, and `recover --without` ends the wait.
 
 The first plan had the phone name the term of its last ack. That would spare the expired reply its wait, but it changes both clients and does nothing for phones of 0.5.0, so it was not built.
 
+## What is left
+
+A resume from position 0 is still told that its reply is unknown, and asking again gives the same text. At first it waited too. A tester of recoveries showed that this refused a rider who repeated an expired question at another station, while any server was dead.
+Her request is the same as one for a forgotten reply, and far commoner.
+
 ## The tests
 
-`tests/sim/test_holders.py`.
+`tests/sim/test_holders.py`. What is left is its expected failure.

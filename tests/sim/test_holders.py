@@ -151,6 +151,27 @@ def test_a_session_is_unknown_once_every_server_has_answered_or_any_copy_would_h
     assert keeps_asking(sim, probe, 13 if dead else 2) == ["unknown_session"]
 
 
+def test_a_dead_server_holds_up_no_phone_without_tokens_and_an_operator_can_give_it_up():
+    sim = running(1, servers=9, for_s=1)
+    sim.faults.inject("kill", sim.machines["s8"])
+    assert keeps_asking(sim, resume(sim, []), 1) == ["unknown_session"]
+    probe, epoch = resume(sim, [1, 2, 3]), sim.record(0).epoch
+    assert not keeps_asking(sim, probe, 3)
+    assert any("`draftcell recover --without s8`" in each.text for each in sim.primary().node.concerns())
+    sim.faults.go_on_without("s8")
+    assert keeps_asking(sim, probe, 2) == ["unknown_session"] and sim.record(0).epoch == epoch
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
+def test_a_resume_from_the_start_waits_for_a_forgotten_server_too():
+    sim, _, restore = with_a_reply_at_a_passing_home()
+    sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    assert not keeps_asking(sim, resume(sim, []), 1)
+
+
 @pytest.mark.parametrize("lists_survive", [False, True])
 def test_a_former_candidate_leaves_the_record_with_its_text_however_often_the_servers_restart(lists_survive):
     sim = running(1, servers=9, retention_s=15)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from draftcell.protocol.peer import PreVote, Witness
 from draftcell.replication.context import Context
-from draftcell.replication.timing import ANSWER_S
+from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions.lines import second_of
 from draftcell.sessions.session import Session
 
@@ -29,10 +29,24 @@ class Outsiders:
         self._primary = primary
         self._settled = {context.me.name, *given_up}
         self._asked_at: dict[str, float] = {}
+        self._first_asked_at: dict[str, float] = {}
+
+    @property
+    def awaited(self) -> list[str]:
+        """Those whose silence is keeping a phone waiting."""
+        now = self._context.clock.time()
+        if now > max(self._asked_at.values(), default=-inf) + AUDIT_S:
+            return []
+        return [name for name in self._unheard() if now > self._first_asked_at.get(name, inf) + GIVE_UP_S]
+
+    def give_up(self, names: frozenset[str]) -> None:
+        self._settled |= names
 
     def may_have_more(self, phone: str, position: int, copy: Session | None) -> bool:
         """Than that copy, of a reply that the phone has up to there. An erasure explains any lack of its rider's."""
-        if (copy and (copy.left or position <= len(copy.tokens))) or self._primary.table.erasures.named(phone):
+        if not position or (copy and (copy.left or position <= len(copy.tokens))):
+            return False
+        if self._primary.table.erasures.named(phone):
             return False
         self._ask()
         return bool(self._unheard())
@@ -62,4 +76,5 @@ class Outsiders:
         for name in self._unheard()[:ASKED_AT_ONCE]:
             if now >= self._asked_at.get(name, -inf) + ANSWER_S:
                 self._asked_at[name] = now
+                self._first_asked_at.setdefault(name, now)
                 context.send(name, PreVote(context.cell, 0, founding=True))

@@ -62,7 +62,7 @@ class Replica:
     def awaited(self) -> list[str]:
         """The servers without whose answers the cell cannot be served, change its record or end its doubt."""
         if isinstance(self.role, Primary):
-            return self.role.census.awaited or list(self.role.doubt.missing)
+            return self.role.census.awaited or list(self.role.doubt.missing) or self.role.outsiders.awaited
         return self.election.awaited if self.election else []
 
     def current(self, now: float) -> bool:
@@ -73,6 +73,8 @@ class Replica:
     def recover(self, without: frozenset[str], records_failure: str) -> None:
         """An operator's word that these servers are gone for good, and that a missing record may be rebuilt."""
         role, now = self.role, self.context.clock.time()
+        if isinstance(role, Primary):
+            role.outsiders.give_up(without)
         given_up = without.intersection(self.awaited)
         self.context.go_on_without(without)
         if isinstance(role, Primary) and role.serving(now) and role.doubt.lacks_only(given_up):
