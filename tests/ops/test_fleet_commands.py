@@ -82,7 +82,8 @@ def test_a_lost_record_is_recovered_with_its_sessions(tmp_path):
         assert ask(fleet)
         saved = fleet.http("a", "/cells/0/sessions")
         assert "nothing to recover" in fleet.run("recover").stdout
-        for name in "abc":
+        fleet.settled("a")
+        for name in "cba":  # so that no takeover drops a from the record
             fleet.kill(name)
         for path in tmp_path.glob("records.sqlite*"):
             path.unlink()
