@@ -19,8 +19,8 @@ Every use of a replaced notice stamps it, once a second at most. Another cell ke
 A tester of that fix found one more use. A chat's later turns quote its first block, where the mark has been filled in already. Both clients now name those marks beside the quotation.
 The cell renews its own, and sends a fetch for another cell's, whose answer nobody awaits.
 
-At first the cell searched each quotation for its own last 32 notices, which missed another cell's. Leaving marked blocks unquoted would have been simpler, but each turn would then fail while the notice's cell was out of reach.
-A quotation from a phone of 0.5.0 renews nothing, as in that release.
+The cell also searches each quotation for its own last 32 notices, which was the first fix. I took that out as needless, and a tester showed the bug again with a phone that names no marks. Leaving marked blocks unquoted would have been simpler, but each turn would then fail while the notice's cell was out of reach.
+Such a phone, as of 0.5.0, renews no notice of another cell.
 
 ## What it cost
 

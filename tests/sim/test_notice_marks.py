@@ -1,12 +1,13 @@
 """A notice's mark never reaches the model, and each use of it keeps the notice."""
 
+import pytest
 from msgspec.structs import replace
 from sim.test_notices import CACHED, CLOSED, OPEN, SYSTEM, App, publish, quiet
 from simulated import fleet, target
 
 from draftcell.models import notices
 from draftcell.protocol.marks import MAX_MARKS
-from draftcell.protocol.phone import NOTICE_MARK, Request
+from draftcell.protocol.phone import NOTICE_MARK, Compose, Request
 
 
 def request_of(blocks):
@@ -52,7 +53,10 @@ def test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use():
         assert answer(App(sim, f"rider{idle_s}"), [mark, "?"]) == target(request_of([f"{CLOSED}?"]))
 
 
-def test_a_replaced_notice_stays_while_a_chat_quotes_it():
+@pytest.mark.parametrize("names_marks", [True, False])
+def test_a_replaced_notice_stays_while_a_chat_quotes_it(monkeypatch, names_marks):
+    if not names_marks:
+        monkeypatch.setattr("draftcell.client.quoting.Compose", lambda *fields, marks: Compose(*fields))
     sim = quiet(retention_s=15)
     publish(sim, CLOSED)
     app = App(sim)

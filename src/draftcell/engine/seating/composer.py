@@ -171,6 +171,9 @@ class Composer:
             blocks = session.head.request.blocks[passage.first :][: passage.count]
             if len(blocks) < passage.count:
                 raise MissingTextError("that session has fewer blocks")
+            for name, text in self.openings.versions:  # a request need not have `marks`
+                if text and any(text in block for block in blocks):
+                    self.find_notice(name)
             return [each for block in blocks for each in (None, block)][1:]
         if isinstance(passage, Said):
             tokens = self._own(phone, passage.session, charge).tokens
