@@ -24,10 +24,16 @@ Two places decided whether an overdue server restarts. One asked whether the fir
 `restart` takes its run for a change of model only if some server that answers has a new one waiting. If every server that must change is dead, it leaves no word. Those then return with the old model and await their turn, as they would have if nobody had run it, and `status` says so.
 Leaving word after every `restart` was not chosen, since it makes an edition, and so outdates each other copy of the fleet file.
 
+## What its tester found
+
+- The word never lapsed, so a later edit of a server's `verifier` restarted it out of turn. The word now has an edition's number, and binds only a model that is older than that.
+- Any later edit of `[model]`, even of `threads`, dropped the word, so a dead server returned with the old model. With its number it can now stay for good.
+- `restart` forgot a server that was paused as it began and returned before its end, and exited with 0. Such a server now gets its turn, even if it has only just started.
+
 ## What it cost
 
 A `restart` that changes the model and passes a server over makes one more edition. A server looks at its drain ten times a second, which was not timed.
 
 ## The tests
 
-The last five tests of `tests/ops/test_outgoing_model.py`.
+The last eight tests of `tests/ops/test_outgoing_model.py`.

@@ -11,6 +11,7 @@ from real_fleet import OPEN, real_fleet, until
 
 from draftcell.cli.restart import Roll, roll
 from draftcell.client import Request
+from draftcell.editions.edition import next_edition
 from draftcell.lab.check.target import target_reply
 from draftcell.server.outgoing import FILE_NAME, MOST_STARTS, Outgoing, OutgoingFile
 from draftcell.settings import ModelSettings, OwnVerifier, PilotSettings, load_fleet
@@ -36,7 +37,7 @@ def status(fleet, name):
 
 
 def engine(fleet, name):
-    with suppress(OSError):
+    with suppress(OSError, ValueError):  # a hub that is stopping answers in plain text
         return status(fleet, name)["engine"]
     return ""
 
@@ -156,3 +157,37 @@ def test_a_server_whose_drain_is_undone_before_its_turn_keeps_its_model_through_
         until((tmp_path / "c" / FILE_NAME).exists)
         crash(fleet, "c")
         assert "seed 1" in status(fleet, "c")["engine"]
+
+
+@pytest.mark.cluster
+def test_a_server_that_returns_during_a_restart_has_its_turn(tmp_path, monkeypatch):
+    async def order_once_e_is_back(roll, name):
+        monkeypatch.undo()
+        fleet.servers["e"].process.send_signal(signal.SIGCONT)
+        return await roll._order(name)
+
+    with real_fleet(tmp_path, "abcde") as fleet:
+        apply(fleet, model=NEW)
+        fleet.servers["e"].process.send_signal(signal.SIGSTOP)
+        monkeypatch.setattr(Roll, "_order", order_once_e_is_back)
+        assert asyncio.run(roll(load_fleet(fleet.file), ["d", "e"])) == 0
+        assert "seed 2" in engine(fleet, "e")
+
+
+@pytest.mark.cluster
+def test_a_server_that_was_once_overdue_awaits_its_turn_in_a_later_change(tmp_path):
+    with real_fleet(tmp_path, "abcd") as fleet:
+        fleet.kill("d")
+        fleet.write(replace(fleet.settings, model=NEW))
+        assert fleet.run("switch-model", within_s=240).returncode == 3
+        fleet.start("d")
+        until(lambda: "seed 2" in engine(fleet, "d"), 60)
+        (*others, last), start = fleet.settings.servers, status(fleet, "d")["start"]
+        apply(fleet, servers=(*others, replace(last, verifier=OwnVerifier(max_batch=32))))
+        assert fleet.run("drain", "d", "--undo").returncode == 0  # which a server that is restarting refuses
+        assert status(fleet, "d")["start"] == start
+
+
+def test_no_later_edit_takes_back_the_word_for_an_overdue_server():
+    word = next_edition({"model": {"seed": 2}}, [], ["a"])
+    assert next_edition({"model": {"seed": 2, "threads": 2}}, [word], ["b"]).overdue_at == {"a": 1, "b": 2}

@@ -12,14 +12,14 @@ from draftcell.editions.edition import FleetFile, next_edition
 from draftcell.editions.shelf import Shelf
 from draftcell.errors import UserError
 from draftcell.records.client import opened_for_command
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, edition_number
 
 
 async def leave_word(path: Path, fleet: Fleet, overdue: Collection[str], running: Collection[str]) -> None:
     async with opened_for_command(fleet.records) as store:
         found = await (shelf := Shelf(store, fleet)).read()
         last = found.edition if found.sealed.id == fleet.edition else None
-        if last and {*overdue} <= {*last.overdue}:
+        if last and all(last.overdue_at.get(name) == edition_number(last.id) for name in overdue):
             return
         if not (last and await shelf.write(found, edition := next_edition(last.settings, [last], overdue))):
             raise UserError("the record store's settings changed meanwhile, so run this again")

@@ -121,6 +121,8 @@ class Roll:
         crashed = set[str]()
         while True:
             await self._until_whole(progress.going)
+            returned = {name: status.start for name, status in self._up.items() if name in (chosen or self._up)}
+            progress.starts = returned | progress.starts  # one that was silent may have been running all along
             for name, start in progress.starts.items():
                 if self._start(name) not in (None, start) and self._up[name].outdated:
                     if name in crashed:

@@ -28,18 +28,19 @@ class Edition(Struct, frozen=True):
     id: str = ""  # none for a fleet file that has not been applied, which every edition follows
     past: tuple[str, ...] = ()
     made: str = ""  # by whom, and when
-    overdue: tuple[str, ...] = ()  # servers that a change of model passed over, and which restart by themselves
+    # Servers that a change of model passed over, each with the number of the edition whose model it must have.
+    overdue_at: dict[str, int] = {}
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)
 
 
 def next_edition(settings: dict[str, Any], earlier: Sequence[Edition], overdue: Iterable[str] = ()) -> Edition:
-    alike = (each for each in earlier if all(each.settings.get(key) == settings.get(key) for key in ("model", "pilot")))
-    overdue = tuple(sorted({*overdue, *(name for each in alike for name in each.overdue)}))
     past = tuple(dict.fromkeys(name for each in earlier for name in (*each.past, each.id) if name))
     number = max(map(edition_number, past), default=0) + 1
-    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom(), overdue)
+    overdue_at = dict(sorted(pair for each in earlier for pair in each.overdue_at.items()))
+    overdue_at |= dict.fromkeys(overdue, number)
+    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom(), overdue_at)
 
 
 def by_whom() -> str:

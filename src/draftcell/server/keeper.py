@@ -29,7 +29,7 @@ from draftcell.server.preflight import check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
 from draftcell.server.store_copy import StoreCopy
-from draftcell.settings import Fleet, ServerSettings
+from draftcell.settings import Fleet, ServerSettings, edition_number
 
 JOIN_EVERY_S = 2.0
 DRAIN_EVERY_S = 0.1
@@ -97,8 +97,14 @@ class Keeper:
         """Call before the phones' port opens, and once the folder is known to be this fleet's."""
         self._config, self._later.deny, self._problem = config, deny, ""
         self._copy = StoreCopy(self._name, self._launch.data, store, self._file.own)
-        self._outdated = config.model != config.fleet.model_of(self._name)
+        self._current_at = config.launch.outgoing.edition if config.launch.outgoing else 0
+        self._compare_model(config.fleet)
         self._attached.set()
+
+    def _compare_model(self, fleet: Fleet) -> None:
+        self._outdated = self._config.model != fleet.model_of(self._name)
+        if not self._outdated:
+            self._current_at = edition_number(fleet.edition)
 
     def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> list[asyncio.Task[None]]:
         """Call once the start is over."""
@@ -129,7 +135,7 @@ class Keeper:
     async def _settle(self, restart: bool = False) -> None:
         """A restart would end a drain, so one that is overdue waits for that."""
         await self._keep()
-        overdue = self._outdated and self._name in self._edition.overdue and not self.draining()
+        overdue = self._edition.overdue_at.get(self._name, 0) > self._current_at and not self.draining()
         if (restart or overdue) and not self._unkept:
             self._signals.restart()
 
@@ -282,7 +288,7 @@ class Keeper:
             fleet = self._later.denials().over(fleet)
         later = await self._reload(until_restart(self._config, fleet))
         self._file, self._edition, self._pending, self._spared = file, edition, pending, ""
-        self._outdated = self._config.model != fleet.model_of(self._name)
+        self._compare_model(fleet)
         self._later.rebase(file, edition, denials_of(fleet))
         await self._later.enforce()
         await self._keep()
@@ -298,7 +304,7 @@ class Keeper:
         needed = self._outdated and not (self.draining() and self.drained())  # by some reply, perhaps
         try:
             if needed and not config.server.disk_only:  # first, or a start could find only the new model
-                await asyncio.to_thread(outgoing.keep, Outgoing(config.model, config.pilot))
+                await asyncio.to_thread(outgoing.keep, Outgoing(config.model, config.pilot, edition=self._current_at))
             if await asyncio.to_thread(kept_edition, self._launch.data) != self._edition:
                 await asyncio.to_thread(write_durably, self._path, pack(self._edition))
             if not needed:

@@ -22,6 +22,7 @@ class Outgoing(msgspec.Struct, frozen=True):
     model: ModelSettings
     pilot: bool = False
     starts: int = 0
+    edition: int = 0  # the number of the last that named it
 
 
 class OutgoingFile:
