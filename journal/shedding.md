@@ -17,7 +17,7 @@ So if it had riders then, it stays starved for 60 s, and four times as long afte
 2. **Probation.** One that has fallen behind takes no listed standby's place for 4 s, and up to 20 s after relapses. Each change of the list makes every phone dial.
 3. **A starved server is sent no writes.** Its primaries go on to their next candidates, as if it were dead, and feed it only to make up three followers. A cell's home, its site disk and [any server that its record names](bugs/starved-server-is-left-unfed.md) are always fed.
 4. **It lends nothing.** To the pool it is leaving, so its guests go as in a drain. Once five of its late steps exceed the reserve, it counts as lost.
-5. **Then its cell goes,** by a planned move if there is time. The standby must have half its lag, have room, and not have just taken another cell. If the primary's own work is what holds it up, the standby must also have the CPU for four times its turns. A second cell waits 2 s.
+5. **Then its cell goes,** since 0.6.0 [only if staying would be late](bugs/starved-servers-in-a-metro.md#the-district-on-one-machine), and by a planned move if there is time. The standby must have half its lag, have room, and not have just taken another cell. If the primary's own work is what holds it up, the standby must also have the CPU for four times its turns. A second cell waits 2 s.
 6. **While sessions rest, an idle verifier is looked at once a tick,** and not at every message. That took up to 48 ms of the 160 ms that a process had in each second, and now takes 4 to 11.
 
 ## What each gained alone
