@@ -7,7 +7,7 @@ import aiohttp
 import openai
 import pytest
 from client.stub_cell import in_loop
-from gateway.test_gateway import CHAT, raw, serving
+from gateway.test_gateway import CHAT, REPLY, raw, serving, text_of
 from gateway.test_sharing import gateway
 from model_tools import need_models, save_tiny_model
 from msgspec.structs import replace
@@ -47,6 +47,15 @@ async def test_a_gateway_that_moves_takes_the_new_stations_template_or_stays():
             moved = await http.put(str(sdk.base_url).replace("v1/", "station"), json={"cell": number})
             answer = await sdk.chat.completions.create(**CHAT | {"model": "any"})
             assert (moved.status, answer.model, cell.requests[-1].text[:4]) == (status, name, start)
+
+
+@in_loop
+async def test_a_reply_is_read_with_the_stop_strings_of_the_model_that_gives_it():
+    curt, words = Words(), text_of(REPLY).split()
+    curt.stop_strings = (words[1],)
+    async with serving(stations=Stations({}, 0, models={0: Model("curt", curt, None)})) as (_, sdk):
+        answer = await sdk.chat.completions.create(**CHAT | {"model": "any"})
+        assert answer.choices[0].message.content.split() == words[:1]
 
 
 @pytest.mark.parametrize("first", ["names it", "lists the models"])

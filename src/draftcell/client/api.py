@@ -122,11 +122,14 @@ class Reply(Listener):
             else:
                 await self._wait()
 
-    async def text(self) -> AsyncIterator[str]:
-        """The final text as it grows: whole characters, and no part of a stop string."""
-        if self._text is None:
+    async def text(self, model: Text | None = None) -> AsyncIterator[str]:
+        """The final text as it grows: whole characters, and no part of a stop string.
+
+        A caller that asked with a `wording` of its own gives that `model`.
+        """
+        if (model := model or self._text) is None:
             raise RuntimeError("text needs the model's tokenizer: pass text=load_text(MODEL) to the client")
-        settled = self._settled = self._settled or ReplyText(self._text, self._session.request.stop)
+        settled = self._settled = self._settled or ReplyText(model, self._session.request.stop)
         async for update in self.updates(drafts=False):
             if piece := settled.feed(update.final):
                 yield piece

@@ -3,7 +3,7 @@
 import secrets
 import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable, Container
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -11,6 +11,7 @@ import msgspec
 from draftcell.client import Reply
 from draftcell.gateway.bodies import Body
 from draftcell.gateway.errors import ApiError
+from draftcell.models.text import Text
 from draftcell.models.tools import Delta
 from draftcell.protocol.phone import Finish
 
@@ -25,7 +26,7 @@ class Source:
     body: Body
     model: str
     prompt_tokens: int
-    controls: Container[int]
+    text: Text
     began: Callable[[], object]  # called at its first text
 
 
@@ -54,7 +55,7 @@ class Answer(ABC):
         """It has ended or broken off. An API whose ids can be named later stores what the caller was given."""
 
     async def _pieces(self) -> AsyncIterator[Delta]:
-        async for text in self._reply.text():
+        async for text in self._reply.text(self._source.text):
             if not self._text:
                 self._source.began()
             self._text.append(text)
@@ -84,4 +85,4 @@ class Answer(ABC):
             msgspec.json.decode("".join(self._text), type=msgspec.Raw)
         except (msgspec.DecodeError, RecursionError):
             return False
-        return self._reply.tokens[-1] in self._source.controls
+        return self._reply.tokens[-1] in self._source.text.controls.values()

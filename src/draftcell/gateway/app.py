@@ -342,8 +342,7 @@ class Gateway:
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
             await conversation.admitted(client, call.reply.erasures)
-            controls = model.text.controls.values()
-            answer = shape(Source(call.reply, body, model.name, prompt_tokens, controls, call.began))
+            answer = shape(Source(call.reply, body, model.name, prompt_tokens, model.text, call.began))
             try:
                 if body.stream:
                     return await stream(http, events(), failure)
