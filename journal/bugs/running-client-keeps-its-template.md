@@ -28,10 +28,15 @@ Its requests name the text that it last took from there. So an app that keeps th
 | Give an old client the old model while two servers run it, as for tokenizers | A running gateway would never get its station's pilot, and a pilot's client would get it at every station nearby |
 | Deny the phone | Every gateway would need a restart whenever a pilot lost a server |
 
-## A wrong guess
+## What the first fix missed
 
 The first fix left plug-ins unchecked, since their templates are code. Its tester changed only a plug-in's argument, and got the old template.
 A plug-in's checksum is now that of three sample chats. Digits and the names of days and months are left out, since many templates give the date.
+
+The same tester found two more. The gateway wrote chats for the new model, but read replies with its phones' old stop strings. And an idle one refused the new model's name without asking the cell.
+It now asks before it answers 404 or lists its model, which takes up to 3 s if no server answers.
+
+A relayed phone may not reach the named servers, so it first asks those that it has links to.
 
 ## What it cost
 
@@ -42,4 +47,4 @@ A plug-in's argument may hold a key, so it is not in the name's checksum. If onl
 
 ## The tests
 
-`tests/sim/test_wording.py`, the last two of `tests/gateway/test_as_asked.py`, `tests/plugin/test_template.py`, and three in `clients/js/test/station.test.js`.
+`tests/sim/test_wording.py`, `tests/gateway/test_as_asked.py`, `tests/plugin/test_template.py`, and three in `clients/js/test/station.test.js`.
