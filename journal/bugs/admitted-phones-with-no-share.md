@@ -46,8 +46,16 @@ A phone that was left out now takes an inherited seat that nobody has claimed, a
 An old link's resume and leave, delivered over 0.3 s apart, freed the seat of a phone that was on its way back. A leave within 5 s of taking a seat over now leaves it for as long as a silent phone's.
 So a rider who really leaves just after a failover holds a seat for up to 10 s. That cost was not measured. The test is in `tests/sim/test_late.py`.
 
+## A slow shaper
+
+After the crash of a busy hub, two admitted phones had no share for up to 0.5 s. That was seen once, on real processes. Four real and nine simulated crashes of a hub, all short of CPU, did not repeat it.
+
+Reading gave one cause that fits. A newcomer waited a second for the shaper to confirm its share, and was then admitted regardless. It now waits for as long as the shaper has answered within the last 2.5 s.
+That delays only first tokens, while the shaper is that slow, and was not measured. `test_a_newcomer_waits_for_its_share_while_the_shaper_is_slow_to_hear_of_it` shows it.
+
 ## What is left
 
-After the crash of a busy hub, two admitted phones had no share for up to 0.5 s. That was seen once, on real processes. It was not traced, so no test shows it.
+A primary that cannot reach its shaper at all still admits phones, and paces them itself. If that shaper is running, they have no share there.
+Refusing them would let a dead control port close the cell, and that was not tried. `test_no_newcomer_is_admitted_without_a_share_while_the_shaper_is_cut_off` is expected to fail.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.

@@ -24,11 +24,16 @@ Admission opens again in each lull, so one worker grew until a round of its turn
 Shortened runs [traced that to the rush](../shedding.md#a-hub-on-two-cores). Newcomers kept a worker from ticking for up to 1.1 s, and an overfull worker gave up all its cells at once. Only eight newcomers now pass an overdue review, and cells leave one at a time.
 One of six quick rushes was then late, with waits of up to 2.08 s, against three with 3.82 s.
 
-Two things are left. [Four of six whole runs](../shedding.md#whole-runs) were still late, on hosts that withheld 2 to 11% of the CPU, and only one gave 30,000 tokens/s from the hub alone. And the hub keeps its cells if it loses CPU after admitting their riders. On a host that withheld over half of what every process asked for, waits reached 23.5 s.
+[Four of six whole runs](../shedding.md#whole-runs) were still late, on hosts that withheld 2 to 11% of the CPU, and only one gave 30,000 tokens/s from the hub alone. And the hub kept its cells if it lost CPU after admitting their riders. On a host that withheld over half of what every process asked for, waits reached 23.5 s.
+
+A hub's cell now leaves for a much quicker standby once two ticks in a row are very late, and a rider has waited 1.3 s. A simulated hub that became a hundred times slower then made riders wait 1.6 s. Its cost was not measured.
+With the rule of other servers, or with 0.75 s in place of 1.3 s, a hub in a rush gave away cells that it could have kept.
+
+What is left is a hub whose standbys are as short of CPU, and a loss so sudden that two ticks take over 2 s. The whole scenario was not run again on two cores, since its crowd needs more cores than were free. So those late runs still stand.
 
 ## The tests
 
 `test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py`, and the last two in `tests/sim/test_shedding.py`. The simulator has no front.
-`test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` is expected to fail.
+`test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` passes. Its case in which the standbys lose theirs too is expected to fail.
 
 The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).

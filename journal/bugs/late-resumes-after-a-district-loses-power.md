@@ -20,6 +20,13 @@ Since then [the start is a tenth shorter, and a dead candidate is given 0.1 s](.
 [The third run](../metro.md#the-third-run) resumed in 2.05 s. With [all 270 stations](../metro.md#all-270-stations), 30 neighbours lost power, and 41 replies of one cell were late, after up to 6.1 s.
 That cell needed a server whose host withheld a third of its CPU, and which took 4.9 s to start. Such a server [is now asked less, and does not lead](../one-slow-server.md#the-recovery). Beside a dead one its copy is still needed.
 
+## Servers with workers
+
+A tester saw recoveries of 7 to 15 s with workers, on four cores. Three servers and 40 phones shared four cores, of which the host withheld a fifth. They resumed 2.3 s after a power cut as plain servers, and 7.4 s with four workers each.
+
+About 6 s of that passed before any worker's first tick. A parent and each worker take 0.9 s of CPU to import their code, and a front 0.25 s, which is 15 s for those three servers. Each had counted all four cores as its own.
+Forking the workers from one process would save most of that, and was not built. Nor were a full cell's TLS handshakes or a plug-in's start traced, or the slow candidate tried again. Time ran out.
+
 ## The test
 
 `tests/sim/test_dark_cells_first.py` holds the order of the work. The simulator resumes `district-power-cut` in 2.1 s.

@@ -1,6 +1,6 @@
-# An ordinary server that inherits a hub's cells is late
+# An ordinary server that inherits a hub's cells was late
 
-State: partly fixed
+State: fixed
 
 Found by: [the metro of 40 stations](../metro.md)
 
@@ -12,7 +12,7 @@ A hub of three cells was killed, and every rider resumed within 3.3 s. Then 777 
 
 Two cells of 755 riders went to one server of two cores, though another standby was free. Riders that are inherited cannot be refused, so its process fell far behind.
 
-## The fix, and what is left
+## The first fixes
 
 A hub's cells now [have different heirs](../hub.md#heirs), and a late process [gives fewer, longer turns](../cpu-in-admission.md).
 In [a second run](../metro.md#the-second-run) no wait was late. But one heir admitted no new request in its inherited cell for 17 s, until the hub was back, so that cell was dark. Such a cell now [thins out](../thinning.md), and names the limit that refuses.
@@ -21,11 +21,25 @@ A server that must inherit two cells, for want of others, was still late in the 
 Heirs are now [kept apart and out of each other's cells](../heirs-under-load.md). With every server nearly out of CPU, the simulator still gave a wait of 2.04 s and a resume of 5.1 s.
 In the simulated `hub-lost`, the heir's cells admitted nobody for up to 10.5 s. That is [now 5.4 s](../thinning.md#sooner-after-a-hubs-loss).
 
-What is left is that a hub admits by its own cores, and never asks whether its heirs have the CPU for two of its cells each. Such an heir makes the resumes that it has no turns for wait.
-With two cells of 100 riders, the last resumed after 1.8 s at 20 µs a call, 2.7 s at 30 µs and 6.9 s at 40 µs. A real core takes about 2 µs, so that last case stands for some 4,000 riders on one.
+Since 0.6.0 an overfull cell [admits nobody](../one-rule-for-admission.md) again, so those spells are back.
 
-Since 0.6.0 an overfull cell [admits nobody](../one-rule-for-admission.md) again, so those spells are back. A hub still admits by its own CPU, and not by its heirs'. Time ran out before that was tried.
+## Seats by the heirs' CPU
+
+A hub still admitted by its own cores alone. With two of its cells on each of two slow heirs, riders resumed after 5.7 s or more.
+
+Each standby already reported the turns a second that it has the CPU for. A hub's cell now seats one rider for every ten of those, divided among the cells that share that process (`control/estimates/cpu.py`).
+Ten was fitted in the simulator. A standby's estimate was four times what it later achieved, and a resume costs several turns. With eight, the longest wait through a crash was 5.3 s, which left no margin.
+Other servers are not held to this, since any heir keeps half of its CPU for one cell.
+
+## What it cost
+
+A real standby's worker reported 9,000 to 16,000 turns a second, which allows 900 seats or more for each cell that has a worker there. It fell to 6,000 on a busy host. A full `hub` was not run, for want of cores.
+The hub of [the starved district](starved-servers-in-a-metro.md#the-district-on-one-machine) has ordinary heirs. Two real runs on a quiet host refused nobody.
+In four simulated ones, refusals went from 71, 167, 41 and 52 to 69, 2,503, 590 and 521, and goodput did not fall by over 1%. Those runs had eight in place of ten, and two small changes to the rule for moves.
 
 ## The tests
 
-`test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` in `tests/sim/test_hub.py`. What is left is `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` there, which is expected to fail.
+`test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` and `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` in `tests/sim/test_hub.py`.
+
+The second used to slow the hub as well, to 80 µs a call. It did not show this bug: the hub then seated only eight riders a cell, and an idle heir was 70% busy. It was late with one rider a cell too, so no admission could pass it.
+That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has a quick hub, and judges every promise.

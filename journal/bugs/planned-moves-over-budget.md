@@ -152,3 +152,18 @@ Refusals are allowed and late tokens are not, so the gap now counts the five lon
 
 The least was not late in those two runs. A process that is short of CPU still uses it, as its trips include its own delays, which staying would not end.
 The test's 12 s became 20 s, and it now holds waits to 1.5 s. `test_a_moves_budget_counts_the_jitter_between_servers` passes. No test shows the late moves on real processes above.
+
+## A drain that used up its last call
+
+A fixer of admission saw a draining server stop after 64 s with 17 replies running, and one waited 3.05 s. The successor had been ready in spells of under 2 s, in which the waits never fitted.
+A stop's clock stood still only once such a spell was overdue, so they used up the 8 s that are kept for the handover. The cell also went on admitting.
+
+After 15 s of a drain, any moment at which the waits do not fit now stops the clock and shuts the cell. That drain then ended after 47 s with no late token. Its cell was shut from 15 s, where it had been from 29 s.
+`test_a_drain_outlasts_brief_spells_of_readiness_in_which_the_waits_never_fit` shows it.
+
+## The successor's CPU
+
+The gap has no term for the CPU that the successor needs to resume the riders. That may be what the late moves on real processes lacked, and it is still open.
+`test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_riders` in `tests/sim/test_starved_servers.py` is expected to fail.
+
+A standby's [estimate of its turns](late-waits-after-a-hubs-crash.md#seats-by-the-heirs-cpu) could give that term. But it is rough, and too large a term would hold up the drains of full cells that fit. Time ran out before it was fitted to real processes.
