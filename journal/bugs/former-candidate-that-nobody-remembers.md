@@ -44,7 +44,9 @@ Every running process and every byte in reach is the same. To be right in the fi
 But in the first a phone resumes text that the cell lacks. For one `retention_s` after a recovery or a founding, such a resume now waits until every server that the record does not name has said that it has no copy, or has been merged (`replication/outsiders.py`).
 They are asked eight at a time, and only once a phone needs it. No other rider waits.
 
-The cost falls on fleets of more than eight. While any of those servers is dead, a resume of a reply that really has expired waits for its error, for up to that `retention_s`. With all of 20 servers up, the first such error came within 2 s. A rider who has been erased gets hers at once. `status` names the server, and `recover --without` ends the wait.
+The cost falls on fleets of more than eight. While any of those servers is dead, a resume of a reply that really has expired waits for its error, for as long as it goes on asking. With all of 20 servers up, the first such error came within 2 s. `status` names the server, and `recover --without` ends the wait.
+
+The wait is saved, so the text does not expire meanwhile. At first it was not, and a rider who had ever been erased did not wait. A tester of recoveries got `unknown_session` from each.
 
 The first plan had the phone name the term of its last ack. That would spare the expired reply its wait, but it changes both clients and does nothing for phones of 0.5.0, so it was not built.
 
@@ -52,6 +54,7 @@ The first plan had the phone name the term of its last ack. That would spare the
 
 A resume from position 0 is still told that its reply is unknown, and asking again gives the same text. At first it waited too. A tester of recoveries showed that this refused a rider who repeated an expired question at another station, while any server was dead.
 Her request is the same as one for a forgotten reply, and far commoner.
+A failover after that `retention_s` also ends a wait, since the new primary cannot tell it from the waits that moves save.
 
 ## The tests
 

@@ -23,7 +23,7 @@ In the second, the folders do not say which text was shown, and are the same if 
 The phone can choose, by its resume's hash. A text that loses a merge is now saved as a session of its own, under an id with one more byte (`sessions/other_texts.py`). So it is copied, erased and expired like any other.
 If a resume matches it and not the winner, the two change places. Up to four are kept for one reply. With a sound engine there are none, so it costs nothing.
 
-I first saved them inside the catch-up, which broke the test that a catch-up yields exactly the merge.
+I first saved them inside the catch-up, which broke the test that a catch-up yields exactly the merge. A tester of recoveries then saw a loser expire while its phone waited in a doubt, so that wait now keeps both texts.
 
 ## What is left
 
@@ -32,4 +32,4 @@ A reply that has moved between cells keeps no loser. There a late message could 
 
 ## The tests
 
-`test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has` in `tests/sim/test_two_histories.py`, and the two after it. The last is expected to fail. The upgrade takes the same path, and has no test of its own.
+`test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has` in `tests/sim/test_two_histories.py`, and the three after it. The last is expected to fail. The upgrade takes the same path, and has no test of its own.

@@ -147,8 +147,24 @@ def test_a_session_is_unknown_once_every_server_has_answered_or_any_copy_would_h
         sim.faults.inject("kill", sim.machines[name])
     probe = resume(sim, [1, 2, 3])
     if dead:
-        assert not keeps_asking(sim, probe, 5) and flowing(sim, 1)
-    assert keeps_asking(sim, probe, 13 if dead else 2) == ["unknown_session"]
+        assert not keeps_asking(sim, probe, 5) and flowing(sim, 12)
+        (probe := Probe(sim, name="later")).resume(LONG, 3)
+    assert keeps_asking(sim, probe, 2) == ["unknown_session"]
+
+
+def test_a_phone_that_goes_on_asking_keeps_a_forgotten_servers_text_past_the_retention():
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    start = sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    for _ in range(7):
+        again = resume(sim, probe.tokens()[:1])
+        assert not keeps_asking(sim, again, 5)
+        again.link.close()
+    start()
+    sim.run_until(lambda: sim.serving() and stored(sim, LONG), 8, "the reply to be merged")
+    reaches_the_mark(sim, probe)
 
 
 def test_a_dead_server_holds_up_no_phone_without_tokens_and_an_operator_can_give_it_up():

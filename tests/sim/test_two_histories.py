@@ -104,6 +104,20 @@ def test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has(wr
         history.assert_kept()
 
 
+def test_the_text_that_lost_stays_while_its_phone_waits_in_a_doubt():
+    history, first = with_two_texts(wrong_dates=False)
+    history.recover()
+    history.stop(*history.sim.machines)
+    history.start("s0", "s1")
+    history.sim.run_for(3)
+    history.sim.watch.excuse(SESSION)
+    history.text, shown = first, len(first)
+    assert [history.ask(4) for _ in range(5)] == [[]] * 5 and len(first) == shown
+    history.start("s2")
+    history.sim.run_for(3)
+    assert history.ask(1) == [] and len(first) > shown
+
+
 @pytest.mark.parametrize("erased", [False, True])
 def test_the_text_that_lost_is_erased_and_expires_as_any_other(erased):
     history, _ = with_two_texts(wrong_dates=False)

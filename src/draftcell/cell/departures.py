@@ -69,7 +69,7 @@ class Departures:
         if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
             answer.doubted = term
             primary.doubt.hold(fetch.phone, request, now)
-        elif shown_here and primary.outsiders.may_have_more(fetch.phone, fetch.position, session):
+        elif shown_here and primary.outsiders.hold_up(fetch.phone, request, session):
             answer.doubted = term
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN

@@ -24,7 +24,7 @@ from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.inheritance import run_out
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
-from draftcell.sessions import lines, waits
+from draftcell.sessions import lines, other_texts, waits
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 from draftcell.sessions.waits import Sought
@@ -162,6 +162,9 @@ class Doubt:
         elsewhere = source not in (None, context.cell) or (self.missing and (copy or request.position))
         if self.save(sought, has_copy=copy is not None) and elsewhere:
             context.sought[sought] = now
+        if copy and (loser := other_texts.named_by(self._table, request, copy)):  # the two must stay, to change places
+            self.save(replace(sought, session=loser.id), has_copy=True)
+            self.save(replace(sought, position=0, text_hash=None), has_copy=True)
 
     def save(self, request: Sought, has_copy: bool) -> bool:
         """False if it has no room. Any newcomer waits at position 0, so those have their own, and less with no copy."""

@@ -3,13 +3,14 @@
 If the store and every candidate were restored, a recovery can have forgotten a server that held the cell meanwhile.
 No disk in reach shows that. The only sign is a phone that resumes text which the cell lacks. So that phone alone waits,
 until every other server has said that it has no copy, or has offered it and been merged (`holders`).
-Once the line has been served for the whole retention, any such text has expired.
+Once the line has been served for the whole retention, any such text has expired, unless its phone is waiting.
 """
 
 from math import inf
 from typing import TYPE_CHECKING
 
 from draftcell.protocol.peer import PreVote, Witness
+from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions.lines import second_of
@@ -29,6 +30,7 @@ class Outsiders:
         self._primary = primary
         self._settled = {context.me.name, *given_up}
         self._asked_at: dict[str, float] = {}
+        self._waiting: set[bytes] = set()  # sessions
         self._first_asked_at: dict[str, float] = {}
 
     @property
@@ -42,14 +44,19 @@ class Outsiders:
     def give_up(self, names: frozenset[str]) -> None:
         self._settled |= names
 
-    def may_have_more(self, phone: str, position: int, copy: Session | None) -> bool:
-        """Than that copy, of a reply that the phone has up to there. An erasure explains any lack of its rider's."""
-        if not position or (copy and (copy.left or position <= len(copy.tokens))):
+    def hold_up(self, phone: str, resume: Resume, copy: Session | None) -> bool:
+        """True if they may have text of that resume which the copy lacks. Its wait then keeps such text."""
+        primary, now = self._primary, self._context.clock.time()
+        if not resume.position or (copy and (copy.left or resume.position <= len(copy.tokens))):
             return False
-        if self._primary.table.erasures.named(phone):
+        self._waiting &= {wait.session for wait in primary.table.waits}
+        expired = second_of(primary.table.clock) > primary.retention_s and resume.session not in self._waiting
+        if expired or not self._unheard():
             return False
         self._ask()
-        return bool(self._unheard())
+        self._waiting.add(resume.session)
+        primary.doubt.hold(phone, resume, now)
+        return True
 
     def witnessed(self, name: str, witness: Witness) -> bool:
         """True if that answers a question from here."""
@@ -66,8 +73,6 @@ class Outsiders:
         return {*record.holders, *record.all_candidates, *self._primary.doubt.missing, *self._context.candidates}
 
     def _unheard(self) -> list[str]:
-        if second_of(self._primary.table.clock) > self._primary.retention_s:
-            return []
         known = self._settled | self._named()
         return [name for name in self._context.servers() if name not in known]
 

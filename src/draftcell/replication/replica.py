@@ -17,6 +17,7 @@ from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
 from draftcell.replication.timing import ABSENT_S
+from draftcell.sessions.waits import standing
 
 Leading = peer.Lead | peer.Write
 
@@ -154,7 +155,8 @@ class Replica:
             unneeded_s = election.unneeded_s(sender, theirs, now)
             if unneeded_s is None or not len(copy.table):
                 return
-            if copy.outlived(theirs, unneeded_s):
+            awaited = any(wait.position and copy.table.get(wait.session) for wait in standing(theirs.waits))
+            if not awaited and copy.outlived(theirs, unneeded_s):
                 role.discard()
             else:  # it takes only the lines that it needs, since it has had no part in the others
                 needed = {*copy.table.lines, *(wait.line for wait in theirs.waits)}

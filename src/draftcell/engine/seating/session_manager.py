@@ -571,7 +571,7 @@ class SessionManager:
             self._follow(Migration(connection, resume, anew=anew), self.migrations.cell, session.left, now)
         elif not self._doubt.allows(connection.phone, resume, session):
             self._hold(connection, resume, now)
-        elif not gone_there and self._outsiders.may_have_more(connection.phone, resume.position, session):
+        elif not gone_there and self._outsiders.hold_up(connection.phone, resume, session):
             self._refuse(connection, resume.ticket, doubted(connection.phone, now), now)
         elif session is None or not session.begins_with(resume.position, resume.text_hash):
             self._scheduler.outbox.post(connection, _missing(resume, session))
