@@ -141,6 +141,17 @@ class Fleet:
         own = [stamp for stamp in (ours, theirs) if stamp[0] == term.line or self.broken("any-stamp")]
         return own[0] if own else self.now(term)
 
+    def joint(self, term, ours, theirs):
+        """Of two earlier lines' stamps the lesser age is kept, in a line that no other disk's clock can age."""
+        folder, (line, second) = term.folder, self.now(term)
+        younger = min(ours, theirs, key=lambda stamp: folder.clocks.get(stamp[0], 0) - stamp[1])
+        age = (clock := folder.clocks.get(younger[0], 0)) - younger[1]
+        if len({ours[0], theirs[0], line}) < 3 or age <= 0 or self.broken("any-stamp"):
+            return self.later(term, ours, theirs)
+        folder.clocks = larger(folder.clocks, {(line, clock - second, "joint"): clock})
+        self.see("two stamps kept the lesser age")
+        return younger if self.broken("younger-stamp") else ((line, clock - second, "joint"), clock - age)
+
     def choose(self, ours, theirs):
         """The copy whose request was taken later wins, and then the longer.
 
@@ -229,7 +240,7 @@ class Fleet:
                     self.judge.muddled |= set() if begins(other, one) else {key}
                 if row.rank[2:] and key in term.seated:
                     row = row._replace(rank=(row.rank[0], self.unique()))
-                stamp = self.later(term, ours.stamp, theirs.stamp) if alive else ours.stamp
+                stamp = self.joint(term, ours.stamp, theirs.stamp) if alive else ours.stamp
                 put(term.folder, key, row._replace(stamp=stamp, write=max(ours.write, theirs.write)))
 
     def feed(self, term, seat):
