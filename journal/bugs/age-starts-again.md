@@ -1,6 +1,6 @@
 # Text can outlast its retention although some disks saw the time pass
 
-State: open
+State: partly fixed; the first case is
 
 Found by: the simulator's random faults, and the model of saved state
 
@@ -26,8 +26,22 @@ The script is `ask 1; token 1; backup; recover 0 3 None 3; seconds 3; old_disks 
 The second rule was not adopted. The servers stamp a session with no new rank while it keeps a seat or waits for one, which the model leaves out, and wrong dates can invert ranks. Either would delete a reply early, which is worse than keeping it.
 A session that kept a stamp for each line would be exact. That changes the archive's files and the catch-up's sums, and was not built.
 
-For the second, the two sleepers receive just what they would in a stopped cell whose other servers are down, and must then serve. Nothing was tried for the third.
+## The fix
+
+No clock counts more service than there has been, so the lesser of the two ages is safe. The first rule failed only because a returning disk could then advance that stamp's clock.
+So the session keeps that age in a new line, which only later service advances (`joint` in `sessions/lines.py`). The model's mutant `younger-stamp` is the first rule.
+
+The simulator's judge had two excuses for this, and now has neither. With the first one gone, 200 fleets of `chaos --only restores` from 92000000 passed, and none needed the other.
+
+## What it cost
+
+Such a meeting adds a line to the cell, which is [remembered for good](what-only-grows.md), as a recovery's is. No format changed.
+If the disk that knows a line's full clock returns only after the two copies have met, the seconds that it alone saw are not counted.
+
+## What is left
+
+For the second, the two sleepers receive just what they would in a stopped cell whose other servers are down, and must then serve. The third could be mended only by ageing one folder by another's clock, which loses text.
 
 ## The tests
 
-`tests/sim/test_outlasting.py` shows the first two. The model counts the third among its excuses.
+`tests/sim/test_outlasting.py` shows the first two, and the second is expected to fail. The model counts the third among its excuses.

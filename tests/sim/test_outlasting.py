@@ -16,7 +16,6 @@ def test_a_cut_off_site_whose_disks_were_restored_serves_no_erased_text():
     assert not sim.excused[Excuse.ERASURE_FORGOTTEN]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="age-starts-again.md")
 def test_a_session_that_was_used_on_both_sides_of_a_recovery_keeps_its_age():
     sim = running(QUIET, retention_s=15)
     ask_and_leave(sim)

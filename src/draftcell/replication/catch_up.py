@@ -192,7 +192,8 @@ class CatchUp:
                 fill.wanted.append((session_id, 0))
             if self.gives and session and ours and (not theirs or _has_news(ours, theirs, table.clock)):
                 joins = theirs is not None and session.extends(theirs)
-                if not (theirs and theirs.beats(ours)):  # or else the answer brings the stamps together
+                awaited = theirs and (theirs.beats(ours) or lines.unordered(ours.touched, theirs.touched, table.clock))
+                if not awaited:  # or else the answer brings the stamps together
                     fill.pieces.append(session.piece(theirs.length if theirs and joins else 0))
                     size += len(encode(fill.pieces[-1]))
         return fill

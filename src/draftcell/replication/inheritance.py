@@ -87,6 +87,7 @@ class Inheritance:
         stamps, record, notes = table.stamps() | self._stamps, self._record, self._dropped
         stamped = set(map(lines.line_of, stamps))
         served = stamped & {*record.open_lines, *map(lines.line_of, filter(lines.second_of, stamps))}
+        served -= table.joint_lines
         found = Found(self._furthest, tuple(sorted(served)), left_out, None, record.term - 1, tuple(stamped - served))
         further = [note.progress for note in notes.values() if note.passed(found) and not self._vouched]
         epoch, _ = max([self._furthest, *further])

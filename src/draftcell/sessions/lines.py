@@ -65,6 +65,27 @@ def later(ours: int, theirs: int, now: int) -> int:
     return next((stamp for stamp in (ours, theirs) if line_of(stamp) == line_of(now)), now)
 
 
+def unordered(ours: int, theirs: int, now: int) -> bool:
+    """Whether the stamps are of two earlier lines."""
+    return len({line_of(ours), line_of(theirs), line_of(now)}) == 3
+
+
+def joint(ours: int, theirs: int, now: int, known: Lines) -> tuple[int, Lines]:
+    """Like `later`, but of two earlier lines' stamps the lesser age is kept. Returns any line that this needs too.
+
+    The younger stamp itself would not do: its line's clock may prove to be behind, and the other use the later one.
+    So it moves to a line that only service from now on can age. That is named by its lead over the present line.
+    """
+    if unordered(ours, theirs, now):
+        clocks = ((known.get(line_of(stamp), UNKNOWN)[0], second_of(stamp)) for stamp in (ours, theirs))
+        age_s, clock = min((clock - second, clock) for clock, second in clocks)
+        line = draw(line_of(now), clock - second_of(now))
+        known_clock, mark, *_ = known.get(line, UNKNOWN)
+        if age_s > 0 and known_clock <= clock and mark <= clock - age_s:
+            return stamp_of(line, clock - age_s), {line: (clock, 0)}
+    return later(ours, theirs, now), {}
+
+
 def place(stamp: int, now: int) -> int:
     """An order of all stamps in which the present line comes last, so that a session's stamp only ever moves on."""
     return (stamp - stamp_of(line_of(now) + 1, 0)) % (1 << LINE_BITS + SECOND_BITS)

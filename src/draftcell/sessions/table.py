@@ -39,6 +39,7 @@ class Table:
         self.lines: Lines = {}  # replaced, and never changed in place
         self.marks: lines.Marks = {}  # likewise
         self.waits: Waits = {}  # likewise
+        self.joint_lines: set[int] = set()  # that this process's merges have made, and nobody has served in
         self.cleared: dict[bytes, int] = {}  # by session: a stamp. It is never saved (`replication.doubt`).
         self.erasures = Erasures() if erasures is None else erasures  # the server's
         self.dropped_rows: set[bytes] = set()  # that the disk may still show
@@ -124,7 +125,10 @@ class Table:
                 self.sessions[piece.session] = session_of(piece, head)
             return not piece.start
         if joined := session.take(piece):
-            session.touched = lines.later(session.touched, piece.touched, self.clock)
+            session.touched, needed = lines.joint(session.touched, piece.touched, self.clock, self.lines)
+            if needed:
+                self.meet(needed)
+                self.joint_lines.update(needed)
         return joined
 
     def contradicts(self, piece: Piece) -> bool:
