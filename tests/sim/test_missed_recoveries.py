@@ -1,15 +1,14 @@
-"""A copy that has missed recoveries may start a session's age again. The judge excuses that, and no more."""
+"""A copy that has missed recoveries gives overdue text no excuse."""
 
 import pytest
 from sim.test_expiry_by_line import ask_and_leave, holders
 from sim.test_storm_checks import in_custody
 
-from draftcell.lab.sim.findings import Excuse
 from draftcell.lab.sim.world import ViolationError
 
 
-@pytest.mark.parametrize(("missed", "counted_from_s"), [(1, -5), (2, 10)])
-def test_overdue_text_is_excused_for_one_retention_after_two_missed_recoveries(monkeypatch, missed, counted_from_s):
+@pytest.mark.parametrize("missed", [1, 2])
+def test_overdue_text_is_caught_however_many_recoveries_a_copy_has_missed(monkeypatch, missed):
     sim, _ = in_custody(retention_s=15)
     monkeypatch.setattr("draftcell.sessions.lines.marks_of", lambda lines: {})
     ask_and_leave(sim)
@@ -25,5 +24,4 @@ def test_overdue_text_is_excused_for_one_retention_after_two_missed_recoveries(m
     start()
     with pytest.raises(ViolationError, match="which nobody has used"):
         sim.run_for(30)
-    assert 15 < sim.now_s - since_s - counted_from_s < 23
-    assert bool(sim.excused[Excuse.RECOVERIES_MISSED]) == (missed > 1)
+    assert 10 < sim.now_s - since_s < 18

@@ -14,7 +14,6 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.engine.seating.seats import CROWD
-from draftcell.lab.sim.disk import Replies, in_step_epoch
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.served import served_by
@@ -33,14 +32,11 @@ SPREADS_S = 3.0  # within which the standbys have heard of an expiry
 class Life:
     """Of one session in one cell. Moments are given by the cell's next slot."""
 
-    first_run: int  # how many recoveries had come before it
-    last_run: int = 0  # and before its last use
     shown: dict[int, int] = field(default_factory=dict)  # last, in each run
     used_at: float | None = None  # by the world's clock, for as long as it may have a seat
     ended_by: Process | None = None  # which sent its last token, if nobody has asked for it since
     idle: int = 0
     gone: int | None = None
-    rejoined: int | None = None  # when a copy of it last caught up after missing two recoveries
     overdue: bool = False  # at the last audit. A primary needs one write to drop what it has only just met.
 
 
@@ -50,7 +46,6 @@ class Expiry:
         self._served = trial.ledger.served
         self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
         self._phones: defaultdict[int, dict[str, Life]] = defaultdict(dict)  # by cell, with the last that each was sent
-        self._stale: dict[tuple[Machine, int], set[bytes]] = {}  # the sessions of each copy that has missed two
         self._asked: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         trial.watch.on_request.append(self._requested)
         trial.watch.on_denied.append(self._denied)
@@ -62,10 +57,9 @@ class Expiry:
         served, now, memory = self._served, self._trial.world.now, primary.folder.archive(cell).memory
         crowded = len(self._phones[cell]) > CROWD  # a crowd that falls silent keeps its seats for longer
         seated_s = SEATED_S + crowded * self._trial.fleet.retention_s / 2
-        self._note_stale_copies(cell)
         for session, life in self._lives[cell].items():
             if life.used_at is not None:
-                life.idle, life.last_run = served.next_slot(cell), len(self._trial.watch.recoveries[cell])
+                life.idle = served.next_slot(cell)
                 if life.used_at == -inf or min(now - life.used_at, served.spell_s(cell)) > seated_s:
                     life.used_at = None
             if not life.shown or (session not in held and life.gone is not None):
@@ -83,18 +77,6 @@ class Expiry:
             elif all(runs) and session not in self._trial.erased:
                 life.gone = served.next_slot(cell)
 
-    def _note_stale_copies(self, cell: int) -> None:
-        """Two recoveries can leave two copies with ages that nothing orders, so the age starts again when they meet."""
-        epochs, lives = sorted(self._trial.watch.recovered_in[cell]), self._lives[cell]
-        for machine in self._trial.machines.values() if len(epochs) > 2 else ():  # the first is the founding
-            held, contents = self._stale.pop((machine, cell), set()), machine.folder.contents.get(cell)
-            epoch = in_step_epoch(contents) if contents else 0
-            if epoch < epochs[-2]:
-                self._stale[machine, cell] = set(Replies(contents).texts)
-            elif epoch >= epochs[-1]:
-                for session in held & lives.keys():
-                    lives[session].rejoined = self._served.next_slot(cell)
-
     def _saw_it_gone(self, cell: int, life: Life, pasts: list[int]) -> bool:
         """A primary may expire a session, and die before any other server hears."""
         if (gone := life.gone) is None:
@@ -111,10 +93,6 @@ class Expiry:
             return True
         if not all(any(served.steady_s(cell, life.idle, past) > due_s for past in pasts) for pasts in runs):
             trial.excused[Excuse.TIME_FORGOTTEN].add(session)
-        elif life.first_run < life.last_run < len(recoveries):
-            trial.excused[Excuse.USED_IN_TWO_RUNS].add(session)
-        elif life.rejoined is not None and served.steady_s(cell, life.rejoined) <= due_s:
-            trial.excused[Excuse.RECOVERIES_MISSED].add(session)
         else:
             return True
         return False
@@ -144,6 +122,6 @@ class Expiry:
 
     def _used(self, cell: int, session: bytes) -> Life:
         lives = self._lives[cell]
-        life = lives.get(session) or lives.setdefault(session, Life(len(self._trial.watch.recoveries[cell])))
+        life = lives.get(session) or lives.setdefault(session, Life())
         life.used_at, life.gone, life.ended_by = self._trial.world.now, None, None
         return life

@@ -19,8 +19,6 @@ class Excuse(StrEnum):
     DESTROYED = "every disk that held the text was spoiled or given up"
     TIME_FORGOTTEN = "text outlasted its retention, but no disk that its primary has met saw that time pass"
     REMOVAL_FORGOTTEN = "text went with its removed cell, and every note of that was spoiled"
-    USED_IN_TWO_RUNS = "text outlasted its retention, but it was used on both sides of a recovery, and another followed"
-    RECOVERIES_MISSED = "text outlasted its retention, but a copy of it that had missed two recoveries came back since"
     ERASURE_FORGOTTEN = "erased text came back, but neither the store nor a disk that its primary has met remembers"
     ERASURE_WON = "an erasure took a session whose primary may not have heard of it"
     WRONG_DATES = "a stale copy with other tokens won, after a restored store and under dates that disagree"
