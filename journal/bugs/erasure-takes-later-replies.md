@@ -37,3 +37,7 @@ A standby drops its copy as it hears of the erasure, so a spared reply is on one
 The erasure wins if the session's primary has changed or restarted, or the rider has moved. It also wins if the server first hears of it with no age: from SQLite, or from an etcd that has lost the lease or begun it again.
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
+
+After a power cut no fix is possible without trusting dates. A reply before the erasure and a long outage leave the same bytes and messages as a reply after it and a short one.
+A failover or a move could be mended, and there was no time to build that. A standby hears of the erasure before it can claim the cell, so it would have to spare its own copy, which today takes a primary's new rank.
+It would also need a bound on each session's age that a write which lay in its socket cannot shorten. The test of a restarted primary is expected to fail.

@@ -22,3 +22,12 @@ Only a site that never starts alone would be safe, and riding out a power cut du
 ## A second reading
 
 It stands. Only a phone that had heard of the erasure could tell the site, and one that had not sends the same bytes in both histories. A third place that no restore touches would be another disk.
+
+## Could the site wait?
+
+Not without breaking its promise to serve again after a restart during a cut. The bytes are the same in both histories, so any request that waits in the second waits in the first, for as long as the cut lasts.
+
+- Letting only replies that were under way go on does not help, since hers may have been under way at the backup.
+- Waiting only after a long stop does not help either. The backup may be a minute old, and the 5 s count from the repair however long the power was off.
+
+The site already waits where it may: it is in doubt, so for `retention_s` it serves a saved reply only to its own phone, and only if that vouches for it. The judge keeps its excuse for this seed.

@@ -15,7 +15,11 @@ A drained server is sent no sessions, so it answers every call and never passes 
 
 ## The fix
 
-The primary chooses among those that answer (`replication/in_sync.py`). On real servers the reply went on after 1.0 s. The drained machine holds the cell again until the other is back.
+The primary chooses among those that answer (`replication/in_sync.py`). On real servers the reply went on after 1.0 s.
+
+## What it cost
+
+The drained machine holds the cell again until the other is back, so its drain is not over, and stopping it stops the cell. Nothing else was measured.
 
 ## The test
 

@@ -14,7 +14,11 @@ Only the order of calls ruled it out. An erasure frees its seats first, and a ma
 
 ## The fix
 
-A primary now stops if a write that releases anything has left out some tokens (`Primary.write`). A restart is safe. The check is two lookups a piece, and was not timed.
+A primary now stops if a write that releases anything has left out some tokens (`Primary.write`). A restart is safe.
+
+## What it cost
+
+Two lookups a piece, which were not timed, and a failover if it ever fires.
 It did not fire in 300 fleets of `chaos` from 82000000, half of them `restores`.
 
 ## The test

@@ -11,7 +11,11 @@ One that was being vetted, tokenized or fetched went on, and so did an answer to
 
 ## The fix
 
-`SessionManager.ready` is checked wherever a session is used. Such a request waits for that one write.
+`SessionManager.ready` is checked wherever a session is used.
+
+## What it cost
+
+Such a request waits for that one write, and a move whose answer comes just then is fetched again. Neither was timed.
 
 ## The test
 
