@@ -86,6 +86,7 @@ class Compaction(NamedTuple):
     archive: ArchiveChange
     rotate: bool = False  # a new log begins with this write
     trim: bool = False  # the cell's older logs are deleted
+    empties: bool = False  # its last session goes, so nothing that was written before is needed
 
 
 Totals = dict[int, tuple[int, int]]  # by stamp: how many sessions have it, and the sum of their checksums

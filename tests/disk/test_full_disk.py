@@ -4,7 +4,7 @@ import asyncio
 import os
 import resource
 import shutil
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import psutil
 import pytest
@@ -26,6 +26,7 @@ from real_fleet import contents, first_tokens, real_fleet, resumed, until
 
 from draftcell.client import Request
 from draftcell.disk.folder import DataFolder
+from draftcell.disk.waiting_disk import WaitingDisk
 from draftcell.lab.check.target import target_reply
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
@@ -125,12 +126,19 @@ def test_the_copy_is_stalled_until_there_is_room_and_then_goes_on(crashed, monke
 
 
 KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-disk-keeps-expired-text.md")
+LATER = [piece(999, touched=700, prompt="later")]
 
 
-@pytest.mark.parametrize("most_bytes", [resource.RLIM_INFINITY, pytest.param(NO_ROOM_AT_ALL, marks=KEPT)])
-def test_expired_text_leaves_the_files(crashed, most_bytes):
+@pytest.mark.parametrize(
+    ("most_bytes", "live"),
+    [(resource.RLIM_INFINITY, []), (NO_ROOM_AT_ALL, []), pytest.param(NO_ROOM_AT_ALL, LATER, marks=KEPT)],
+)
+def test_expired_text_leaves_the_files(crashed, most_bytes, live):
     async def run():
         async with opened(crashed) as (folder, copy):
+            if live:
+                take(copy, *live)
+                await synced(copy)
             with full(most_bytes):
                 expire(copy, 600)
                 copy.save([])
@@ -139,6 +147,35 @@ def test_expired_text_leaves_the_files(crashed, most_bytes):
                 return b"<prompt " in files_bytes(crashed)
 
     assert not asyncio.run(run())
+
+
+def test_a_copy_that_was_deleted_for_lack_of_room_is_not_whole_and_fills_again(crashed):
+    async def run():
+        async with opened(crashed) as (_, copy):
+            with full():
+                take(copy, piece(500, prompt="<prompt that waits>"))
+                copy.discard()
+                async with asyncio.timeout(30):
+                    while list(crashed.glob("cell-0/*.cell-0")):
+                        await asyncio.sleep(0.01)
+                assert not WaitingDisk(crashed).load()[0].intact
+            take(copy, *LATER)
+
+    asyncio.run(run())
+    assert list(reopened(crashed).values()) == LATER and b"<prompt " not in files_bytes(crashed)
+
+
+@pytest.mark.cluster
+def test_a_server_whose_disk_stays_full_deletes_its_copy_once_that_has_expired(tmp_path):
+    def gone():
+        with suppress(FileNotFoundError):
+            return b"<private>" not in files_bytes(tmp_path / "c")
+
+    with real_fleet(tmp_path, retention_s=15) as fleet:
+        asyncio.run(first_tokens(fleet, Request("<private>", 2, 20)))
+        until(lambda: not gone())
+        psutil.Process(fleet.servers["c"].process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
+        until(gone, 90)
 
 
 @pytest.mark.cluster

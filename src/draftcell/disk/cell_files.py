@@ -81,6 +81,11 @@ class CellFiles:
             f"{hit.file.path} is damaged" if hit else next((f"{path} can be read again" for path in self._readable), "")
         )
 
+    @property
+    def unread(self) -> bool:
+        """Some file here may hold more than the start could read."""
+        return bool(self._unread)
+
     def open(self, check_all: bool = False) -> Stored:
         """Load all that is sound. It writes only what an earlier start could not read.
 
@@ -162,6 +167,12 @@ class CellFiles:
                 sync_folder(self.path)
             self._unlinked += self._dropped
             self._leftovers, self._dropped, self._others, self.untidy = [], [], [], False
+
+    def abandon(self) -> None:
+        """Delete the logs and segments, which needs no room. A start before the next write finds the copy lost."""
+        self._dropped += self._files()
+        self._logs, self.segments, self.untidy = [], [], True
+        self.tidy()
 
     def for_writer(self, entries: list[bytes]) -> tuple[bytes, bytes] | None:
         """The frames, and a request for the writer process to append them. None if this write needs `commit`."""

@@ -18,6 +18,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from draftcell.disk.cell_files import NO_CHANGE, CellFiles
+from draftcell.disk.files import NO_ROOM
 from draftcell.disk.threads import watched
 from draftcell.errors import BrokenPromiseError, UserError
 from draftcell.ports import Compaction
@@ -120,7 +121,7 @@ class CellQueue:
         """What is waiting, as far as the first compaction. No entry from before a new log may get into it."""
         entries: list[bytes] = []
         for count, (more, compaction, _, _) in enumerate(waiting := self._waiting.copy()):
-            if compaction is not None and compaction.rotate and count:
+            if compaction is not None and compaction.rotate and entries:
                 return count, entries, None
             if compaction is not None:
                 return count + 1, entries + more, compaction
@@ -192,6 +193,9 @@ class CellQueue:
             with self.changing:
                 self._commit(again=bool(self._synced))
         except (OSError, UserError) as error:
+            if not self._room.is_set() or getattr(error, "errno", None) in NO_ROOM:
+                with self.changing, suppress(OSError):
+                    self._delete_ahead()
             if not self.problem:
                 log.error("cannot write to %s (%s): nothing more is saved here until it works", self.files.path, error)
             self.problem = f"cannot write to the data folder: {error}"
@@ -200,6 +204,15 @@ class CellQueue:
             log.warning("writing to %s works again", self.files.path)
             self.problem = ""
         return True
+
+    def _delete_ahead(self) -> None:
+        """If a waiting write leaves no session, the text goes now, and the writes before it are never made."""
+        waiting = self._waiting.copy()
+        emptying = [at for at, write in enumerate(waiting) if write.compaction and write.compaction.empties]
+        if emptying and not self.files.unread:
+            for at in range(emptying[-1]):
+                self._waiting[at] = waiting[at]._replace(entries=[], compaction=None)
+            self.files.abandon()
 
     def _commit_all(self) -> None:
         self._mend()

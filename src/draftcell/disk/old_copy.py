@@ -22,7 +22,7 @@ from draftcell.sessions.erasures import owner
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_BYTES
 
-SAVED_AT_ONCE = 5000
+SAVED_AT_ONCE = 10_000
 
 
 class OldPiece(Struct, array_like=True, gc=False):
@@ -89,18 +89,28 @@ class OldCopy:
         return converted.erasures(self._cell, self._erasures, self._list)
 
     def write(self, copy: SessionLog, archived: Iterable[Piece], finish: Callable[[], object]) -> bool:
-        """Fill a blank copy, calling `finish` after each save. Returns whether it may count as whole."""
+        """Fill a blank copy, calling `finish` after each save. Returns whether it may count as whole.
+
+        Riders are waiting, so finished replies go straight to the archive's files, and not through the table.
+        """
         last, table = self._last, copy.table
         marks = {line: lines.CLOSED if last.mark > ended else last.mark for line, ended in self._lines.items()}
         table.meet({line: (self._clock, mark) for line, mark in marks.items()})
         table.follow(self._stamp(self._clock))
         copy.record, copy.in_step_epoch, copy.in_step_seq = last.record, last.in_step_epoch, last.in_step_seq
         copy.removed = last.removed and Removal(last.removed, tuple(marks))
-        sessions = self._sessions(archived)
+        sessions, seen, to_merge = self._sessions(archived), set[bytes](), list[Piece]()
         while page := list(islice(sessions, SAVED_AT_ONCE)):
-            table.meet(lines.reaching(piece.touched for piece in page))
-            copy.save(list(filter(table.merge, page)))
+            table.meet(lines.reaching({piece.touched for piece in page}))
+            finished: list[Piece] = []
+            for piece in page:
+                (finished if piece.finish and piece.session not in seen else to_merge).append(piece)
+                seen.add(piece.session)
+            copy.archive_unseen(finished)
             finish()
+        table.archive.load()
+        copy.save(list(filter(table.merge, to_merge)))
+        finish()
         complete = all(count <= 0 for second, count in self._awaited.items() if second >= last.mark)
         return last.whole and complete and self._sound
 

@@ -13,7 +13,7 @@ from functools import partial
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from draftcell.ports import Clock, Compaction, Disk, Stored
+from draftcell.ports import ArchiveChange, Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import (
     Head,
@@ -80,6 +80,7 @@ class SessionLog:
         self._writes_since = self._bytes_since = self._rewritten_bytes = 0
         self._log_bytes = sum(map(len, stored.entries))
         intact = self._replay(stored)
+        self._had_text = bool(self.table)  # since the files were last left with none
         self._standing, self._purged_marks = self._standing_now(), self.table.marks
         if not intact:  # it is an old disk, and the next log leaves the damage behind
             self.whole, self._purge = False, True
@@ -121,6 +122,11 @@ class SessionLog:
             self._disk.append(self._cell, written, self._finish_write)
         return self.written
 
+    def archive_unseen(self, pieces: list[Piece]) -> None:
+        """Write whole sessions that the table lacks. It counts them only once its archive is loaded again."""
+        change = ArchiveChange([], pieces, {}, lines.span_s(self.retention_s))
+        self._disk.compact(self._cell, [], Compaction(change), bool)
+
     def unsaved(self, pieces: list[Piece]) -> Piece | None:
         """Of those that were just given to `save`, one whose tokens it left out, since the table lacks its session."""
         logged, table = self._logged, self.table
@@ -141,6 +147,9 @@ class SessionLog:
         if spared := [*table.overrule(theirs, self.served_under), *table.spare(theirs)]:
             self.save(spared)
         table.meet(theirs)
+        if self._had_text and self._compactions and not table:  # the one under way may never find room
+            self._purge, self._to_rewrite = True, None
+            self._compact([])
         return bool(spared)
 
     def erase(self, names: Collection[bytes]) -> list[Session]:
@@ -309,7 +318,9 @@ class SessionLog:
         if trim:
             self._to_rewrite, self._scrub = None, False
         rewriting = self._purge or self._to_rewrite is not None
-        compaction = Compaction(table.archive.take_change(self.retention_s, clear), rotate, trim)
+        if empties := rotate and trim and self._had_text and not table:
+            self._had_text = False
+        compaction = Compaction(table.archive.take_change(self.retention_s, clear), rotate, trim, empties)
         logged = self._encode([*rewritten, *pieces], gone, rewriting)
         self._compactions += 1
         self._begin_write()
@@ -353,6 +364,7 @@ class SessionLog:
 
     def _begin_write(self) -> None:
         self.written += 1
+        self._had_text = self._had_text or bool(self.table)
         self._unsynced_since.append(self._clock.time())
 
     def _finish_write(self) -> None:
