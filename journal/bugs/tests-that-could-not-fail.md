@@ -23,4 +23,4 @@ The simulated cases of those commits are in `tests/sim/test_awkward_moments.py`.
 
 ## What is left
 
-The model's elections, doubts and moves are still its own copies of the rules. Its merge lacks the product's rule that a winner takes no tail from before a move, so only copies that never moved are compared.
+The model's elections, doubts and moves are still its own copies of the rules. Its merge has since gained the product's rule for tails from before a move, and copies that moved are compared too.

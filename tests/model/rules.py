@@ -169,10 +169,12 @@ class Fleet:
             return long
         if self.broken("longest") or not (differ or not self.broken("prefix-wins")):
             return long._replace(rank=max(ours.rank, theirs.rank))
-        if differ or short.rank <= long.rank or short.text == long.text or self.broken("prefix-cuts"):
+        moved = short.moves > long.moves  # so that tail was handed on, and has expired
+        if differ or moved or short.rank <= long.rank or short.text == long.text or self.broken("prefix-cuts"):
             return max(ours, theirs, key=lambda row: (row.rank, len(row.text)))
         part = (short.rank[0], short.rank[1] - 1, len(short.text))
         self.see("a winner took a tail")
+        short = short._replace(moves=long.moves, left=long.left) if long.moves > short.moves else short
         return short._replace(text=long.text, rank=max(long.rank, short.rank if short.rank[2:] else part))
 
     def outranks(self, term, ours, theirs):

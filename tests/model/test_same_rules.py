@@ -24,16 +24,18 @@ def world():
 def test_two_copies_leave_the_same_text_and_rank():
     model = world()
     rows = [Row(text, rank, (0, 0), frozenset(), engine, 0, 0) for text, rank, engine in product(TEXTS, RANKS, (1, 2))]
-    for pair in product(rows, repeat=2):
+    for pair in product([row._replace(moves=moves) for row in rows for moves in (0, 1)], repeat=2):
         if pair[0].rank == pair[1].rank and len(pair[0].text) == len(pair[1].text):
             continue  # one request gives one text, and the product's tie is broken by a hash
         ours, theirs = (
             Session(b"id", HEAD, array(TOKEN_TYPE, row.text), Finish.NOT_YET, 0, row.rank, engine=row.engine)
             for row in pair
         )
+        ours.moves, theirs.moves = pair[0].moves, pair[1].moves
         assert ours.take(theirs.piece(0))
         chosen = model.choose(*pair)
         assert (tuple(ours.tokens), ours.rank, ours.engine) == (chosen.text, chosen.rank, chosen.engine), pair
+        assert ours.moves == chosen.moves, pair
 
 
 def test_two_copies_leave_the_same_stamp():
