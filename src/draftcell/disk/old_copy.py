@@ -72,6 +72,7 @@ class OldCopy:
         self._list: dict[str, int] = {}
         self._erasures: converted.OldErasures = {}
         self._moves: dict[int, int] = {}
+        self._origins: dict[int, Origin] = {}  # by second
         self._awaited: Counter[int] = Counter()  # by second: the archived sessions that have yet to be found
         self._sound, self._clock = True, 0
         for body in log:
@@ -156,8 +157,10 @@ class OldCopy:
         last, second = self._last, piece.touched
         erased_before = self._erasures.get(owner(piece.head.phone), 0) if self._erasures and piece.head else 0
         if second >= max(last.mark, erased_before):
-            piece.touched, piece.engine = self._stamp(second), self._engine
-            piece.origin = Origin(self._cell, piece.touched, (last.in_step_epoch, last.in_step_seq))
+            if (origin := self._origins.get(second)) is None:
+                progress = last.in_step_epoch, last.in_step_seq
+                origin = self._origins[second] = Origin(self._cell, self._stamp(second), progress)
+            piece.touched, piece.engine, piece.origin = origin.touched, self._engine, origin
             yield piece
 
     def _stamp(self, second: int) -> int:

@@ -95,13 +95,17 @@ class OldFolder:
             return found
 
         query = "SELECT id, touched, length, owner, place, size FROM sessions WHERE segment = ?"
+        whole = file.read(0, file.size)
         for session, touched, length, owner, place, size in self._db.execute(query, (number,)):
-            with self._skipping_damage():
-                data = file.read(max(place, 0), min(max(size, 0), file.size))
+            try:  # which costs a sound session nothing
+                data = whole[place : place + size]
                 key = SESSION_KEY.pack(number, owner, session, touched, length)
                 _check(int.from_bytes(data[:4], "little"), key, data[4:])
                 head, finish, tokens = _bodies.decode(data[4:])
                 yield Piece(session, touched, 0, tokens, finish, texts.joined(head, text))
+            except Exception:
+                with self._skipping_damage():
+                    raise
 
     @contextmanager
     def _skipping_damage(self) -> Iterator[None]:
