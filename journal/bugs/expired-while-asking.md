@@ -45,7 +45,10 @@ The model's mutant is `wait-untold`, and the last three tests of `tests/sim/test
 | A list with no bound | etcd keeps 50,000 old values, and stops at 2 GiB. 400 requests take at most 20 kB. |
 
 Each server makes one more read every 30 s, and a write as often while riders wait so. The list has a session's id, its owner's hash and a 32-bit hash of its text, until 400 others have followed.
-A wait takes up to a minute to arrive, so it does not save a reply that had less than that left, and text may stay that much longer. A server lists 100 requests a turn, so more than four busy ones can push each other's out unread.
+A wait takes up to a minute to arrive, so it does not save a reply that had less than that left, and text may stay that much longer. The list carries about 3,000 requests a retention for one server, and 6,000 to 12,000 for the fleet.
+
+At first a server took its 100 a turn from its cells in order. A tester's 240 riders in one cell then kept out the five of the next, who lost their replies. Busy servers could also push each other's requests out unread.
+A server's requests now stand in one line, and it drops none from the list that is new to itself (`tests/core/test_sought.py`).
 
 ## What is left
 

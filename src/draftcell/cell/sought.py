@@ -22,7 +22,7 @@ from draftcell.sessions.waits import SOUGHT, Sought
 
 LOOKS_A_RETENTION = 30
 MOST_LISTED = 400  # etcd keeps 50,000 old values in 2 GiB
-MOST_A_WRITE = MOST_LISTED // 4  # so that others' stay until they are read
+MOST_A_WRITE = MOST_LISTED // 4  # so that other servers get a turn
 
 Batch = tuple[int, list[Sought]]  # one write's, with a number that no other has
 _batches = msgspec.msgpack.Decoder(list[Batch])
@@ -48,6 +48,7 @@ class SoughtReplies:
         self._asked_at = clock.time()
         self._read_at = -inf  # when the last read that was answered began
         self._seen: set[int] = set()
+        self._line: dict[Sought, float] = {}  # of all its cells, each with when it last came
 
     def tick(self, now: float, retention_s: int) -> None:
         self._every_s = max(ABSENT_S, retention_s / LOOKS_A_RETENTION)
@@ -64,9 +65,12 @@ class SoughtReplies:
             if cell.service is not None and cell.service.session_manager.ready:
                 _keep(cell.service, number, news, now)
         self._seen, self._read_at = {number for number, _ in batches}, asked_at
-        for context in (cell.context for cell in self._cells.values()):
-            context.sought = {each: at for each, at in context.sought.items() if at >= recent}
-        if own := list(islice((each for cell in self._cells.values() for each in cell.context.sought), MOST_A_WRITE)):
+        for cell in self._cells.values():
+            self._line |= cell.context.sought
+            cell.context.sought.clear()
+        self._line = {each: at for each, at in self._line.items() if at >= recent}
+        room = max(MOST_LISTED - len(news), 0)  # other servers may have yet to read those
+        if own := list(islice(self._line, min(room, MOST_A_WRITE))):
             batches.insert(0, (draw(self._me, now), own))
             fitting = sum(total <= MOST_LISTED for total in accumulate(len(batch) for _, batch in batches))
             value, written = encode(batches[:fitting]), partial(self._written, own)
@@ -76,9 +80,8 @@ class SoughtReplies:
         """Those whose riders ask again go to the back of the line."""
         if not landed:
             self._asked_at = -inf
-        for cell in self._cells.values() if landed else ():
-            for each in own:
-                cell.context.sought.pop(each, None)
+        for each in own if landed else ():
+            self._line.pop(each, None)
 
 
 def _keep(service: Service, cell: int, requests: list[Sought], now: float) -> None:
