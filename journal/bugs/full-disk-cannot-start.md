@@ -36,7 +36,7 @@ On a full tmpfs the cell was served 2.0 to 2.2 s after the power cut, with the h
 
 ## What it cost
 
-Such a server restarts once more, which ends a drain, and checks its whole archive before it answers. Its expired text stays until there is room.
+Such a server restarts once more, which ends a drain, and checks its whole archive before it answers. Its expired text [stayed until there was room](full-disk-keeps-expired-text.md).
 
 ## A loss that was found on the way
 
