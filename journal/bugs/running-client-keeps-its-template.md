@@ -36,6 +36,7 @@ A plug-in's checksum is now that of three sample chats. Digits and the names of 
 The same tester found two more. The gateway wrote chats for the new model, but read replies with its phones' old stop strings. And an idle one refused the new model's name without asking the cell.
 It now asks before it answers 404 or lists its model, which takes up to 3 s if no server answers.
 
+An app that gave its own `text` had even its plain prompts refused. A tokenizer now counts only once it has written a chat, unless it is a plug-in's.
 A relayed phone may not reach the named servers, so it first asks those that it has links to.
 
 ## What it cost

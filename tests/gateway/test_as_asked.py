@@ -140,6 +140,7 @@ def test_clients_follow_a_pilot_as_it_loses_a_server_and_gets_it_back(tmp_path, 
     async def app(url):
         async with await Client.connect(url, "a", "ada") as client:
             kept = client.text
+            assert [token async for token in client.ask(Request("A plain prompt", 1, 1))]
             for _ in range(2):
                 with pytest.raises(OtherModelError):
                     await chat(client, kept)

@@ -237,7 +237,7 @@ class Client:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
         self._text, self._template = text, template_sum(text)
-        self._template_in_use = self._template  # of the text that the app has
+        self._in_use = text, self._template  # the text that the app has
         self._clock = RealClock()
         self._patience_s = patience_s
         self._reply: Reply | None = None
@@ -286,7 +286,7 @@ class Client:
 
         phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s)
         client = phone(found.servers, credential, cell=found.cell, locate=locate)
-        client._template_in_use = template_sum(own_text)
+        client._in_use = own_text, template_sum(own_text)
         return client
 
     @property
@@ -294,9 +294,9 @@ class Client:
         """The model's tokenizer and chat template, which `OtherModelError` replaces.
 
         A request counts as written with the text that the app last took from here, or else gave the client.
-        So an app that keeps an old one goes on getting that error, and one that has none never does.
+        So an app that keeps an old one goes on getting that error, and one that writes no chats never does.
         """
-        self._template_in_use = self._template
+        self._in_use = self._text, self._template
         return self._text
 
     @property
@@ -315,7 +315,8 @@ class Client:
         A caller that keeps models' texts itself gives the `wording` of the one that it used.
         """
         self._check_open()
-        own = Wording(self._template_in_use) if self._template_in_use else None
+        text, template = self._in_use
+        own = Wording(template) if template and getattr(text, "wrote_chats", True) else None
         how = self._patience_s, seat_within_s, new, wording or own, None if wording else self._learn
         self._reply = Reply(self._clock, self._phone, self._text, request, *how)
         return self._reply

@@ -35,6 +35,7 @@ class RealText:
         library = AutoTokenizer.from_pretrained(files.folder, trust_remote_code=False)
         if not isinstance(library, PreTrainedTokenizerFast):
             raise UserError(f"model {files.name}: its tokenizer must have a tokenizer.json")
+        self.wrote_chats = False  # an app that sends only plain prompts may have any template
         self._name = files.name
         self._library = library
         definition = json.loads(library.backend_tokenizer.to_str()) | {"truncation": None, "padding": None}
@@ -77,6 +78,7 @@ class RealText:
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = (), checked: bool = True) -> str:
         if not self._library.chat_template:
             raise UserError(f"model {self._name} has no chat template; send it plain prompts")
+        self.wrote_chats = True
         uses_tools = tools or any(turn.calls or turn.role == "tool" for turn in messages)
         if uses_tools and not self._template_has_tools:
             messages, tools = spelled_out(messages, tools), ()
