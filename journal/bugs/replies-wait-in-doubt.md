@@ -21,6 +21,7 @@ That does not hold for a rider who moves. She knows what she was shown, but a vo
 - **A second ask.** An app whose patience ran out asks again from position 0, for which it cannot vouch. Its client now keeps the length and hash of what it showed, and the terms that it asked.
   When put off, it vouches from there, and then takes the reply from its start. If the cell lacks that text, it goes back to a plain ask, since the reply may only have expired.
   At first the cell saved that resume as a wait, which held an expired reply's request for one more retention. It is now marked as a trial.
+  Any repeated reason for a wait also ended the trial for good, even a short silence of the old cell. Now only a doubt does.
 
 A move costs one more round trip to the phone and one between the cells, and a second ask two to the phone. Neither was timed, beyond the 5 s in the simulator.
 

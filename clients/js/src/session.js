@@ -14,6 +14,7 @@ const LEAST_RETRY_MS = 50;
 // A second less than a silent phone's seat is kept.
 const SEAT_SAFE_MS = 9000;
 const FINISHES = [null, "end", "length", "stop"];
+const IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request";
 const LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept";
 
 const littleEndian = (token) => [0, 8, 16, 24].map((shift) => (token >>> shift) & 255);
@@ -48,8 +49,8 @@ export class Session extends EventTarget {
   #acked = false;
   /** The term of another cell, which has the reply and is in doubt. */
   #doubtThere = null;
-  /** Why it was put off, while it vouches for what an earlier ask showed. */
-  #proving = null;
+  /** It is vouching for what an earlier ask showed. */
+  #proving = false;
   #quotable = false;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
@@ -110,7 +111,7 @@ export class Session extends EventTarget {
 
   /** The session to resume. A request that is asked again has one too, if another cell has its reply. */
   get #resumed() {
-    return this.#id ?? (this.#place.cell === this.#cell && this.#proving === null ? null : this.#place.session);
+    return this.#id ?? (this.#place.cell === this.#cell && !this.#proving ? null : this.#place.session);
   }
 
   enter(cell, links) {
@@ -173,7 +174,7 @@ export class Session extends EventTarget {
     else if (!fromPrimary) return;
     else if (message.type === "Wait") this.#wait(message);
     else if (message.type === "Refuse") this.#refuse(message);
-    else if (this.#proving !== null) this.#giveUpProof();
+    else if (this.#proving) this.#giveUpProof();
     else if (message.code === "missing_text") this.#askWithMore();
     else if (message.type === "Error") this.#fail(message);
   }
@@ -205,7 +206,7 @@ export class Session extends EventTarget {
   }
 
   #vouchTo(cell, epoch, doubt) {
-    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, this.#hasAll || this.#proving !== null);
+    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, this.#hasAll || this.#proving);
     if (renew) this.#ticket = this.#nextTicket();
     return vouch;
   }
@@ -225,20 +226,14 @@ export class Session extends EventTarget {
    * resumes from where it had got to. The cell is then sure of the reply, and can give it all.
    */
   #prove(reason) {
-    if (
-      this.#id ||
-      this.#proving !== null ||
-      !this.#knowsAllShown ||
-      !(this.#doubtThere || this.#links.primary?.status.doubt)
-    )
-      return false;
-    [this.#proving, this.#ticket] = [reason, this.#nextTicket()];
+    if (this.#id || this.#proving || !this.#knowsAllShown || reason !== IN_DOUBT) return false;
+    [this.#proving, this.#ticket] = [true, this.#nextTicket()];
     return true;
   }
 
   /** The reply may simply have expired. */
   #giveUpProof() {
-    [this.#proving, this.#place.sure, this.#ticket] = [null, false, this.#nextTicket()];
+    [this.#proving, this.#place.sure, this.#ticket] = [false, false, this.#nextTicket()];
     this.ask();
   }
 
@@ -247,7 +242,7 @@ export class Session extends EventTarget {
    * it. Another text is neither shown, nor carried to a cell where it could replace the first.
    */
   #startOver({ expired }) {
-    [this.#ticket, this.#proving] = [this.#nextTicket(), null];
+    [this.#ticket, this.#proving] = [this.#nextTicket(), false];
     if (this.#place.length > 0 && !expired) [this.#first, this.#place] = [this.#place, { ...NOWHERE }];
     else Object.assign(this.#place, { session: null, length: 0 });
   }
@@ -298,7 +293,7 @@ export class Session extends EventTarget {
       waited_ms: Math.min(Math.round(waitedMs), 2 ** 31 - 1),
       from_cell: cell === this.#cell ? null : cell,
       ...(final.length > 0 && { text_hash: hashOf(final) }),
-      ...(this.#proving !== null && { position: this.#place.length, text_hash: this.#place.textHash, trial: true }),
+      ...(this.#proving && { position: this.#place.length, text_hash: this.#place.textHash, trial: true }),
       ...(this.#doubtThere && { vouch_there: this.#vouchTo(...this.#doubtThere) }),
     };
   }
@@ -313,7 +308,7 @@ export class Session extends EventTarget {
       this.#prove(reason);
       return this.ask();
     }
-    if (reason === this.#proving) return this.#giveUpProof();
+    if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof();
     if (this.#prove(reason) || this.#askAt === null) return this.ask();
     this.refusal = reason;
     this.#repeats = 1;
@@ -335,7 +330,7 @@ export class Session extends EventTarget {
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
     this.#quotable = true;
     Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
-    this.#doubtThere = this.#proving = null;
+    [this.#doubtThere, this.#proving] = [null, false];
     this.#changed();
     if (!fromPrimary) return;
     this.#askAt = this.refusal = null;

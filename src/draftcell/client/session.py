@@ -14,6 +14,7 @@ from draftcell.client.vouching import Voucher
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
 from draftcell.protocol.phone import (
+    IN_DOUBT,
     LONG_SILENT,
     MISSING_TEXT,
     Ack,
@@ -126,7 +127,7 @@ class Session:
         self._misses = 0
         self._retry: Timer | None = None
         self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
-        self._proving: str | None = None  # why it was put off, while it vouches for what an earlier ask showed
+        self._proving = False  # it is vouching for what an earlier ask showed
         self._first: Place | None = None  # of a reply that this one has yet to repeat
         voucher.go_on_from(place.terms)
         if self._resumed is not None and not place.shown and clock.date() > place.served_on + LONGEST_RETENTION_S:
@@ -185,7 +186,7 @@ class Session:
             self._wait(message)
         elif isinstance(message, Refuse):
             self._refuse(message)
-        elif self._proving is not None:
+        elif self._proving:
             self._give_up_proof()
         elif isinstance(message, OtherModel):
             self.end(OtherModelError(message.message, message.wording, self._links.to_ask(message.servers)))
@@ -214,30 +215,29 @@ class Session:
     @property
     def _resumed(self) -> bytes | None:
         """The session to resume. A request that is asked again has one too, if another cell has its reply."""
-        return self.id or (None if self._place.cell == self._cell and self._proving is None else self._place.session)
+        return self.id or (None if self._place.cell == self._cell and not self._proving else self._place.session)
 
     def _prove(self, reason: str) -> bool:
         """A cell in doubt cannot take a repeated request's word from position 0, since the app has had more.
 
         So the phone resumes from where it had got to. The cell is then sure of the reply, and can give it all.
         """
-        place, status = self._place, self._links.primary and self._links.primary.status
-        known = place.sure and place.session and place.length
-        if self.id is None and self._proving is None and known and (self._doubt_there or (status and status.doubt)):
-            self._proving, self.ticket = reason, self._next_ticket()
+        known = self._place.sure and self._place.session and self._place.length
+        if self.id is None and not self._proving and known and reason == IN_DOUBT:
+            self._proving, self.ticket = True, self._next_ticket()
             return True
         return False
 
     def _give_up_proof(self) -> None:
         """The reply may simply have expired."""
-        self._proving, self._place.sure, self.ticket = None, False, self._next_ticket()
+        self._proving, self._place.sure, self.ticket = False, False, self._next_ticket()
         self._ask()
 
     def _start_over(self, expired: bool) -> None:
         """The app did ask, so it may. But a first reply that may still exist stays the request's, until this one has
         repeated it. Another text is neither shown, nor carried to a cell where it could replace the first.
         """
-        place, self.ticket, self._proving = self._place, self._next_ticket(), None
+        place, self.ticket, self._proving = self._place, self._next_ticket(), False
         if place.length and not expired:
             self._first, self._place = place, Place()
         else:
@@ -264,14 +264,14 @@ class Session:
             waited_s = now - self.advanced_at if self.id else max(self._clock.date() - self._place.served_on, 0)
             waited_ms = min(int(waited_s * 1000), LARGEST_COUNT)
             position, text_hash = len(self.tokens), hash_of(array("I", self.tokens)) if self.tokens else None
-            if self._proving is not None:
+            if self._proving:
                 position, text_hash = self._place.length, self._place.text_hash
             from_cell = None if self._place.cell == self._cell else self._place.cell
             place = resumed, position, waited_ms, from_cell, text_hash
             wording = None if self.tokens else self._wording  # the first token settles a reply's model
             there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
             resume = Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there)
-            resume.trial = self._proving is not None
+            resume.trial = self._proving
             data = encode_resume(resume)
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)
@@ -296,14 +296,14 @@ class Session:
         return self._vouch_to(self._cell, status.epoch, status.doubt)
 
     def _vouch_to(self, cell: int, epoch: int, doubt: int) -> int:
-        vouch, renew = self._voucher.sending(cell, epoch, doubt, bool(self.shown) or self._proving is not None)
+        vouch, renew = self._voucher.sending(cell, epoch, doubt, bool(self.shown) or self._proving)
         if renew:
             self.ticket = self._next_ticket()
         return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
-        self._place.served_on, self._doubt_there, self._proving = self._clock.date(), None, None
+        self._place.served_on, self._doubt_there, self._proving = self._clock.date(), None, False
         if by_primary:
             self._answer_by = None
             self._cancel_retry()
@@ -375,7 +375,7 @@ class Session:
             self._doubt_there = wait.term
             self._prove(wait.reason)
             self._ask()
-        elif wait.reason == self._proving:
+        elif self._proving and wait.reason == IN_DOUBT:
             self._give_up_proof()
         elif self._prove(wait.reason) or self._answer_by is None:
             self._ask()

@@ -393,6 +393,7 @@ class Kept(Message, tag=26):
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
 OTHER_MODEL = "other_model"  # an error's code
 ERASED_SINCE = "erased"  # an error's code, for `Circle.erasures`
+IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
 # A wait's reason, after which a request that was only repeated may start over.
 LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept"
 

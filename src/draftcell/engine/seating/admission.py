@@ -8,6 +8,7 @@ from draftcell.control.estimates.cpu import ARRIVAL
 from draftcell.engine.limits import Limit
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.phone import IN_DOUBT as IN_DOUBT
 from draftcell.replication.timing import HEARTBEAT_S
 
 RETRY_S = 1.0
@@ -18,7 +19,6 @@ RUSH, RUSHED_AFTER_S = 8, 2 * HEARTBEAT_S  # newcomers who are let in between tw
 STAFF_KEPT_S = 900.0  # after one of the staff has asked, for which a seat is kept for that phone
 SPARE_STAFF_PART = 0.01  # of the seats, that are meanwhile kept for staff who have yet to ask
 MOST_STAFF_PART = 0.1  # that may stand empty for them
-IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
 
 Refusal = tuple[float, str]  # when to retry, and why
 
