@@ -16,6 +16,7 @@ The primary judges every token itself, relayed ones too, and its denials only ra
 
 A server that keeps denying phones reads the dates of its neighbours' admin ports. If most differ from its own by over a minute, it says so and leaves its cells to them, as it does when it cannot take an edition.
 The test then showed that a rider could give up first, since the primary's denials reached it through every relay. Those no longer count as the relays' own.
+A tester of the fix stopped one of two standbys, and the server took its cell back on the tie. Its last finding now stands until a majority overturns it.
 Trusting a relay's judgement would let a standby whose date is behind admit expired tokens. Handing over on denials alone would let any stranger move a cell.
 
 ## What it cost

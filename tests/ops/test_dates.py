@@ -22,6 +22,11 @@ def test_only_a_majority_shows_that_a_date_is_wrong(leads_s, wrong_s):
     assert error_s(leads_s) == wrong_s
 
 
+@pytest.mark.parametrize(("leads_s", "wrong_s"), [([], 70), ([99], 70), ([1], 0), ([99, 1, 1], 1)])
+def test_a_date_counts_as_wrong_until_a_majority_shows_otherwise(leads_s, wrong_s):
+    assert error_s(leads_s, before_s=70) == wrong_s
+
+
 @pytest.mark.cluster
 def test_a_primary_that_takes_good_tokens_for_expired_gives_up_its_cell_until_its_date_is_right(tmp_path, monkeypatch):
     async def ride():

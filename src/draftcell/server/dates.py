@@ -23,9 +23,13 @@ EVERY_S = 3.0
 WRONG_S = 60.0
 
 
-def error_s(leads_s: list[float]) -> float:
-    """By how much this date is ahead of most, given its lead over each other server's. Its own is one of them."""
-    return min(median_low([0.0, *leads_s]), median_high([0.0, *leads_s]), key=abs)
+def error_s(leads_s: list[float], before_s: float = 0.0) -> float:
+    """By how much this date is ahead of most, given its lead over each other server's. Its own is one of them.
+
+    A tie or silence shows nothing new, so what was found before stands.
+    """
+    near_s, far_s = sorted([median_low([0.0, *leads_s]), median_high([0.0, *leads_s])], key=abs)
+    return before_s if not leads_s or abs(near_s) <= WRONG_S < abs(far_s) else near_s
 
 
 class DateCheck:
@@ -54,8 +58,9 @@ class DateCheck:
             if (denied != before and denials.in_a_row >= MANY_DENIALS) or self._wrong:
                 with suppress(UserError):  # a certificate is being replaced
                     async with AdminClient(resources.fleet, reader=self._credentials) as admin:
-                        leads_s = (_lead_s(admin, server) for server in near(resources.fleet, self._node.me.name))
-                        self._error_s = error_s([each for each in await asyncio.gather(*leads_s) if each is not None])
+                        others = near(resources.fleet, self._node.me.name)
+                        leads_s = await asyncio.gather(*(_lead_s(admin, server) for server in others))
+                    self._error_s = error_s([each for each in leads_s if each is not None], self._error_s)
                 self._tell(self._wrong)
 
 
