@@ -14,17 +14,59 @@ Waits passed 2 s 2,953 times in 240 s, and the longest took 10.3 s. No cell was 
 
 A host can take CPU away from riders who are already admitted. The server then went on taking three other cells' writes and checking their sessions, and kept its own cell.
 
-## The fix, and what is left
+## The first fix
 
 Such a server now [sheds that work, and then its cell](../shedding.md). The next run of the metro had 72 late waits, of up to 2.10 s, though on other hosts. [The one after](../metro.md#a-third-time) had 2,235, of up to 4.7 s, and most of its late cells were in one district of many starved servers.
 
 A primary that loses about four fifths of its CPU at once still makes riders wait up to 3.2 s. It takes two late ticks to tell that from one pause, and the move then adds about a second.
 A fleet in which every server is short has nowhere to shed to.
 
+## The district on one machine
+
+`benchmarks/starved_district.toml` has twelve servers and 995 phones. One server is dead, a hub crashes, and seven lose from a fifth to two thirds of their CPU. `benchmarks/late_tokens.py` gives the primaries and verifiers of each late wait.
+
+I had expected starved helpers to be the cause, and a larger reserve to be the cure. But nearly every late wait spanned **a move for want of CPU**. A standby looks quick while it is idle, even if its host withholds half of its time.
+It then had to take a cell on top of its backlog, and merge it from servers that were as slow. Twenty riders waited 4.5 s for that. A real server with 200 riders and a seventh of a core kept its cell, and two of their waits were late.
+With such moves switched off, four simulated runs had 2 late waits in all.
+
+## The second fix
+
+- A cell leaves for want of CPU only if staying would be late, or the host takes two thirds of the time (`rides_out` in `cell/handover/rule.py`). Short stalls no longer add up to a reason by themselves.
+- Its successor's own host must have withheld under 0.3 s of the last 2 s.
+- Two very late ticks in a row are enough, if a rider has waited 1.3 s.
+- Rests are shorter by the longest recent stall.
+
+**A server rides out the loss of two thirds of its CPU,** in stops of up to 0.16 s. Admission already kept that much, since a round may take only 0.585 s at full speed. So no reserve was added.
+
+## What it gained and cost
+
+These are 31 s of that district in the simulator, at 6 µs a call, before and after. The second figure includes [the limit on a hub's seats](late-waits-after-a-hubs-crash.md), which made nearly all of the new refusals.
+An earlier form of the first and third rules, without that limit, had 167, 52, 41 and 71 refusals, and 8,813, 9,524, 9,278 and 8,296 tokens/s.
+
+| How the CPU is lost | Late waits | Longest outside the crash, s | Moves | Tokens/s | Refusals |
+| --- | --- | --- | --- | --- | --- |
+| Evenly | 9; 0 | 2.87; 1.94 | 5; 3 | 9,115; 8,373 | 204; 2,407 |
+| In stops of 20 ms on average | 83; 0 | 4.78; 1.71 | 6; 2 | 9,546; 8,702 | 56; 553 |
+| The same, another seed | 158; 0 | 5.12; 1.50 | 7; 0 | 9,350; 9,008 | 55; 134 |
+| In stops of 50 ms, and up to 0.3 s | 140; **3** | 3.24; **2.53** | 8; 2 | 9,533; 8,445 | 70; 581 |
+
+These are all of its runs on real processes, on nine cores. The host withheld more on top of the district's losses, so rows with different figures there cannot be compared. On a quiet host the old code passed too.
+
+| Code | Host withheld | Phones late at p99 | Late waits | Moves | Tokens/s | Refusals |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, with SQLite | 39% | 228 ms | 140 | 11 | 6,637 | 245 |
+| Before | 28% | 286 ms | 723 | 11 | 9,371 | 268 |
+| Before | 2% | 55 ms | 0 | 7 | 17,157 | 1 |
+| Most of the fix | 41% | 306 ms | 240 | 8 | 5,453 | 710 |
+| Most of the fix | 6% | 144 ms | 0 | 2 | 17,593 | 46 |
+| All | 1% | 46 ms | 0 | 2 | 16,688 | 0 |
+| All, starved from the start | 0% | 34 ms | 0 | 2 | 18,317 | 0 |
+
+## What is left
+
+A loss far beyond two thirds is still late if it is sudden, since the process must run two ticks to see it. So is one that every standby shares, and now and then one with stops of 0.3 s. The metro was not run again.
+
 ## The tests
 
-`tests/sim/test_shedding.py` has one for each rule but the last, and the first in `tests/sim/test_starved_servers.py` now passes. The second is expected to fail, and shows the sudden loss.
-
-## In 0.6.0
-
-A server that is short of CPU now [admits nobody](../one-rule-for-admission.md), which does not help those whom it has admitted. Time ran out before a larger reserve of CPU was tried, and the metro was not run again.
+`tests/sim/test_shedding.py` has the first fix. In `tests/sim/test_starved_servers.py`, `test_a_server_that_has_seated_all_it_would_rides_out_the_loss_of_two_thirds_of_its_cpu` had a wait of 3.8 s without the second.
+`test_they_do_so_when_it_loses_still_more_at_once` is expected to fail. Its primary becomes 150 to 225 times slower.
