@@ -472,7 +472,7 @@ MUTANTS = {
     "move-unvouched": (a_move_into_doubt, (SessionManager._take, "if not self._doubt", "if False and self._doubt")),
     "wait-before-fetch": (
         a_move_into_doubt,
-        (Departures._decide, "service.scheduler.touch(session)", "pass"),
+        (Departures._decide, "service.scheduler.touch(session)\n    return", "pass\n    return"),
         (Doubt.hold, "context.sought[sought] = now", "pass"),
     ),
     "left-out-leads": (
