@@ -4,8 +4,7 @@ import pytest
 from sim.test_doubt import reaches_the_mark
 from simulated import LONG, Probe, doubts, flowing, running
 
-from draftcell.protocol.peer import Member, Record
-from draftcell.replication.cover import Cover
+from draftcell.lab.sim.records import RecordClient
 
 
 def without_s1():
@@ -61,10 +60,29 @@ def test_the_one_that_was_skipped_does_not_take_over_on_its_own_copy(fault):
     reaches_the_mark(sim, probe)
 
 
-def test_a_standby_whose_claim_may_yet_land_agrees_to_nothing():
-    cover, record = Cover(), Record(1, 2, Member("a", 1), (Member("c", 1),))
-    cover.claimed = 3
-    assert cover.agree(record, Member("b", 1)) is None and cover.read(record) == record
+def test_no_ack_skips_a_standby_that_was_cut_off_before_it_could_agree():
+    sim, start = without_s1()
+    sim.store.stop()
+    heal = sim.faults.inject("partition", sim.machines["s2"])
+    start()
+    sim.run_for(8)
+    assert not flowing(sim)
+    heal()
+    assert len(flowing(sim, 5)) == 2
+
+
+def test_nor_one_whose_claim_may_yet_land(monkeypatch):
+    sim, start = without_s1()
+    sim.run_for(3)
+    monkeypatch.setattr(RecordClient, "swap", lambda client, *swap: sim.world.after(0.01, lambda: swap[-1]("silent")))
+    wake = sim.faults.inject("pause", sim.machines["s0"])
+    start()
+    sim.run_for(4)
+    wake()
+    assert len(flowing(sim, 8)) == 2
+    sim.faults.inject("kill", sim.machines["s2"])
+    sim.run_for(1)
+    assert not flowing(sim)
 
 
 def test_the_other_takes_over_with_no_doubt():
