@@ -1,6 +1,6 @@
 # A client keeps its chat template when its cell gives another model
 
-State: fixed
+State: partly fixed
 
 Found by: a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester, at 893e1479
 
@@ -43,7 +43,7 @@ A relayed phone may not reach the named servers, so it first asks those that it 
 
 Up to 12 bytes in each ask. The first request after a change waits for a round trip and for the new tokenizer to load, which was not timed. A caller who names a model that the cell has stopped giving gets a 404.
 
-Clients of 0.5.0 send no wording, and are served as before. Two templates of a plug-in that differ only in digits look alike, unless it sets `template_sum`.
+Clients of 0.5.0 send no wording, and are served as before. Two templates of a plug-in that differ only in digits look alike, unless it sets `template_sum`. That is an expected failure. Writing the samples under a fixed date is left to try.
 A plug-in's argument may hold a key, so it is not in the name's checksum. If only that changes, a gateway goes on showing the old one in `model`.
 
 ## The tests

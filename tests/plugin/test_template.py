@@ -8,6 +8,8 @@ from draftcell.models.load import load_text
 from draftcell.models.plugin import find, reading
 from draftcell.models.standin.words import Words
 
+ONLY_DIGITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="running-client-keeps-its-template.md")
+
 
 class Formed(Words):
     def __init__(self, form, stop_strings=()):
@@ -23,6 +25,7 @@ class Formed(Words):
         (Formed("Sunday, 1 February 2027, 12:00. [INST] %s"), True),
         (Formed("Saturday, 31 January 2027, 9:15. <|user|> %s"), False),
         (Formed("Saturday, 31 January 2027, 9:15. [INST] %s", ("[END]",)), False),
+        pytest.param(Formed("Saturday, 31 January 2027, 9:15. [INST2] %s"), False, marks=ONLY_DIGITS),
     ],
 )
 def test_a_phones_checksum_is_the_servers_if_only_the_date_differs(monkeypatch, other, same):
