@@ -37,6 +37,7 @@ class Plan:
     lost: dict[int, Risk]  # of helpers, by row
     outrun: set[int]  # those whose loss would stop fitting before more copies were made, so they give only due turns
     room: Room
+    with_standby: list[Risk]  # the primary's loss, together with that of each
     spare_tokens: float = 0.0  # of new text, that would fit in the margin of any loss. None do while text is moving.
 
     def holds(self, texts: int) -> bool:
@@ -60,8 +61,9 @@ def make_plan(before: Snapshot) -> Plan:
     late = left_s[HOME] < MARGIN**2 * LEAVE_WITHIN_S and not (move.heirs.any() and move.fits)
     for row in np.flatnonzero(pool.leaving).tolist() if pool.staying.any() else ():
         copies.drain(row, late=row == HOME and late)
+    primary = failover, *(both := risks.standby_lost_too(failover))
     paced = pool.leaving[HOME] and pool.staying.any()
-    for risk in [*sorted(lost.values(), key=lambda risk: -risk.prefill_s), *[move] * (not paced), failover, *second]:
+    for risk in [*sorted(lost.values(), key=lambda risk: -risk.prefill_s), *[move] * (not paced), *primary, *second]:
         copies.cover(risk)
         # A drain needs the same time and room, and goes first while it lasts. A return home can wait.
         if risk.pressing and max(left_s) <= 0 and (risk is not move or pool.leaving[HOME]):
@@ -83,7 +85,8 @@ def make_plan(before: Snapshot) -> Plan:
     orders, room = copies.orders, room_of(pool, heirs)
     sooner = [each for each in level(pool, free) if each.column not in placed]
     moves += _with_room(pool, room, sooner) if pool.caches else sooner
-    plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room)
+    losses = failover, move, lost, fast, room, both
+    plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, *losses)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
         spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S

@@ -122,6 +122,25 @@ def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
     return replace(risk, aim_s=min(aim_s, max(MARGIN * most_s - others_s, aim_s / (1 + len(pool.cell.others_s)))))
 
 
+def standby_lost_too(failover: Risk) -> list[Risk]:
+    """With a reserve, a cell outlives that. The survivors' time is shared with the sessions that the standby checked.
+
+    In a wide pool the copies' margin covers it. During a drain it would be a third server away.
+    """
+    pool, risks = failover.pool, []
+    able = failover.heirs | pool.standbys
+    narrow = not pool.lenders.any() or 2 < np.count_nonzero(able) < NARROW
+    if not (pool.cell.reserve and pool.caches and narrow) or pool.leaving.any():
+        return []
+    for row in np.flatnonzero(failover.heirs & pool.standbys).tolist():
+        if (heirs := able & (pool.rows != row)).any():
+            heirs &= pool.lenders.any() | (pool.rows == heirs.argmax())  # without lending, one takes it all
+            inherited = failover.inherited + int(pool.running[row])
+            most_s = failover.most_s * max(failover.inherited / max(inherited, 1), 1 / 2)
+            risks.append(Risk(pool, failover.texts, heirs, most_s, MARGIN**2 * most_s, inherited))
+    return risks
+
+
 def planned_move(pool: Snapshot, heirs: Flags) -> Risk:
     """Without lending the successor must come to have everything. Texts that it may not have stay where they are."""
     lend, successor = bool(pool.lenders.any()), pool.named([pool.successor])

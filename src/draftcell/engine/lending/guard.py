@@ -157,7 +157,8 @@ class Guard:
         refused, names = max(budget.refused(now), not budget.peak), [pool.me, *pool.names]
         claims, brought = room.claims(budget.peak, before), room.brought(min(room.own, budget.peak), before)
         wanted = room.adding(Text(refused, 0)).claims(budget.peak + refused, before) if refused else claims
-        alone = plan.move.heirs & ~pool.lenders.any()  # it must come to have every text
+        sole = np.any([risk.heirs for risk in (plan.move, *plan.with_standby)], axis=0)
+        alone = sole & ~pool.lenders.any()  # it must come to have every text
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
         for row, helper in enumerate(survey.helpers, start=1):
             helper.claim, helper.hope = int(claims[row]), int(hopes[row])
@@ -205,7 +206,8 @@ class Guard:
         host = [row for row, helper in enumerate(survey.helpers, start=1) if helper.number == placement.host[seat]]
         risks = ((row, plan.lost[row]) for row in plan.lost.keys() & {*host, HOME} if host)
         lost = {row: risk.admitting(survey.cold(seat, text, risk.heirs)) for row, risk in risks}
-        if not all(risk.fits for risk in lost.values()):
+        both = [risk.admitting(survey.cold(seat, text, risk.heirs)) for risk in plan.with_standby]
+        if not all(risk.fits for risk in (*lost.values(), *both * (not alone))):
             return False
         # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
         if at_home and (self._ready(now) or now < self._ready_at + MOVE_S or now > self._nearest[1] + COPY_S):
@@ -214,7 +216,7 @@ class Guard:
             plan.move, self.move_s = move, move.prefill_s
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False
         budget.started = self._started = budget.started + at_home
-        plan.lost, self._held_at = plan.lost | lost, held_at
+        plan.lost, plan.with_standby, self._held_at = plan.lost | lost, both, held_at
         self._admitted_at = now
         return True
 

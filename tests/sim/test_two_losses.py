@@ -1,0 +1,18 @@
+"""A primary and a standby are lost together, among busy stations whose verifiers have caches."""
+
+import pytest
+from simulated import fleet, flowing
+
+
+@pytest.mark.parametrize("standby", ["s1", "s2"])
+@pytest.mark.parametrize(("lend", "prefill_token_ms"), [(False, 0.5), (True, 2.5)])
+def test_every_reply_resumes_in_time(lend, prefill_token_ms, standby):
+    verifier = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": prefill_token_ms, "cache_tokens": 100_000}
+    riders = [{"cell": cell, "count": 25, "prompt_bytes": [200, 800], "reply_tokens": [100, 400]} for cell in range(4)]
+    sim = fleet(verifier, *riders, servers=4, lend=lend)
+    sim.run_for(18)
+    assert {phone // 25 for phone in flowing(sim)} == {0, 1, 2, 3}
+    for name in "s0", standby:
+        sim.faults.inject("kill", sim.machines[name])
+    sim.run_for(4)
+    sim.conclude()
