@@ -269,3 +269,9 @@ def test_a_worker_is_told_all_that_a_verifier_declares():
     told = {*Facts.__struct_fields__, "max_batch"}  # its slots are in the terms
     assert told == Verifier.__annotations__.keys()
     assert {name for name in vars(RequestReader) if not name.startswith("_")} <= vars(ParentReader).keys()
+
+
+@pytest.mark.parametrize(("wanted", "rooms"), [(400, [600, 400]), (600, [900, 100])])
+def test_a_worker_with_no_reply_gets_room_before_a_crowd_unless_it_wants_over_half(wanted, rooms):
+    demands = [Demand(8, 0, 0, (500, 500, 900), False, 40), Demand(0, 0, 0, (0, 0, wanted), False, 1)]
+    assert cache_shares(demands, 1000) == rooms

@@ -53,11 +53,12 @@ def cache_shares(demands: Sequence[Demand], tokens: int) -> list[int]:
 
     The smallest of a kind go first. Were all to go a little short, none would have room for a whole new text.
     But room for a new text goes to the worker that has refused the most since it last had any. So each rider has the
-    same chance, and the room is soon taken.
+    same chance, and the room is soon taken. Before it goes one that has no reply at all, and wants at most half.
     """
     rooms = [0] * len(demands)
     held, claimed, new = zip(*(demand.wants for demand in demands), strict=True)
-    turns = [(-demand.refusals, demand.wants[2]) for demand in demands]
+    dark = [bool(each.refusals) and not each.wants[0] and each.wants[2] <= tokens / 2 for each in demands]
+    turns = [(not first, -each.refusals, each.wants[2]) for first, each in zip(dark, demands, strict=True)]
     for wanted, order in (held, held), (claimed, claimed), (new, turns):
         for worker in sorted(range(len(demands)), key=order.__getitem__):
             rooms[worker] += max(min(wanted[worker] - rooms[worker], tokens - sum(rooms)), 0)
