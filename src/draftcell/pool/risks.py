@@ -13,6 +13,7 @@ from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
 NARROW = 8  # verifiers. With more, the margin on one helper's loss covers a second.
+SMALL = 6  # verifiers, of which two are a third
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
 
@@ -125,11 +126,11 @@ def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
 def standby_lost_too(failover: Risk) -> list[Risk]:
     """With a reserve, a cell outlives that. The survivors' time is shared with the sessions that the standby checked.
 
-    In a wide pool the copies' margin covers it. During a drain it would be a third server away.
+    A larger pool that lends only copies for it. During a drain it would be a third server away.
     """
     pool, risks = failover.pool, []
     able = failover.heirs | pool.standbys
-    narrow = not pool.lenders.any() or 2 < np.count_nonzero(able) < NARROW
+    narrow = not pool.lenders.any() or 2 < np.count_nonzero(able) < SMALL
     if not (pool.cell.reserve and pool.caches and narrow) or pool.leaving.any():
         return []
     for row in np.flatnonzero(failover.heirs & pool.standbys).tolist():
