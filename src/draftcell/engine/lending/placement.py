@@ -165,11 +165,12 @@ class Placement:
         long = self.invited and text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2)
         if not self.invited or (long and not self.full()):
             return None
-        needed = text.prompt_tokens + text.longest + self.prefill.budget.kept
+        needed = (most := text.prompt_tokens + text.longest) + self.prefill.budget.kept
         able = (helper for helper in self.invited if helper.engine == self.prefill.engine)
-        roomy = (helper for helper in able if helper.stock.room >= needed + helper.stock.owed * (not self.own.leaving))
+        roomy = (h for h in able if h.stock.room >= max(needed, most + h.stock.owed * (not self.own.leaving)))
         best = min(roomy, key=lambda helper: helper.turn_s, default=None)
-        return best if best is not None and (self.prefill.budget.room < needed or self.quicker(best)) else None
+        cramped = self.prefill.budget.room < needed + self.own.owed
+        return best if best is not None and (cramped or self.quicker(best)) else None
 
     def quicker(self, helper: Helper) -> bool:
         """A session would have its turns sooner there than at home."""
