@@ -1,6 +1,5 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
-import pytest
 from simulated import epochs, events, fleet
 
 from draftcell.engine.lending import guard
@@ -44,7 +43,6 @@ def test_an_heir_admits_its_own_riders_after_a_failover():
     assert {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "admit", 35)} >= set(range(110, 116))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inherited text is copied first")
 def test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over():
     assert not {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "refuse", 30)} & set(range(110, 116))
 
