@@ -1,6 +1,7 @@
 """Requests that wait in a cell in doubt, and what they get when it ends."""
 
 import pytest
+from sim.test_long_texts import two_cells
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
 from simulated import events, fleet, flowing
@@ -81,3 +82,12 @@ def test_so_does_one_that_only_the_missing_server_has(prompt_bytes):
     assert sim.record(0).unmerged and flowing(sim) - {0}
     starts[2]()
     sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
+
+
+def test_two_workers_that_each_keep_room_for_such_a_reply_leave_newcomers_their_part(monkeypatch):
+    riders = [{"cell": cell, "count": 1, "join_s": 3, "reply_tokens": 500} for cell in (0, 1)]
+    sim = two_cells(riders, (8000, 8000, 8000), False, 2, monkeypatch)
+    for worker in sim.machines["s0"].parent.workers.values():
+        worker.node.resources.prefill.budget.expect("waiting", 10**9, 10**9)
+    sim.run_to(5)
+    assert flowing(sim) == {0, 1}

@@ -104,6 +104,7 @@ class Node:
         share = self._share = verifier if isinstance(verifier, SharedVerifier) else None
         cost = share.cost if share else VerifierCost(slots(verifier))
         prefill = share.prefill if share else Prefill(verifier, cost)
+        prefill.budget.workers = greeting.workers.count
         offers = Offers(cost, verifier.max_batch_tokens, clock, self._send)
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
         self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))

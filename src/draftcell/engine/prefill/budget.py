@@ -36,6 +36,7 @@ class CacheBudget:
 
     def __init__(self, cache: Cache) -> None:
         self.peak = 0  # of the texts that are checked here
+        self.workers = 1  # that share the whole cache
         self.started = 0  # sessions that this server's cells have ever admitted on this verifier
         self.refusals = 0  # since it last had room for a text
         self.free = 0  # for more text that is only kept warm
@@ -138,7 +139,7 @@ class CacheBudget:
         self._line = {key: each for key, each in self._line.items() if each.until > now}
         self._claims.expire(now)
         self._expected = {phone: each for phone, each in self._expected.items() if each[1] > now}
-        self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed)
+        self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed // self.workers)
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))

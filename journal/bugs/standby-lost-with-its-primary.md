@@ -1,0 +1,44 @@
+# Replies resumed late when a warm standby was lost with its primary
+
+State: partly fixed
+
+Found by: simulated fleets that tried each loss which the manual promises, on busy verifiers with caches
+
+## How it showed
+
+Four stations had 25 riders each. A primary and its first standby were killed together, for which the manual promises 5 s. Riders waited up to 11.8 s.
+
+## What caused it
+
+Admission supposed the loss of the primary alone. Without lending, only one standby was kept warm. With it, copies aimed at the double loss, but newcomers were admitted however far behind those copies were.
+
+## The fix
+
+If the cell has a reserve, the forecast also supposes that each warm standby is lost with the primary (`standby_lost_too` in `pool/risks.py`). Text is copied for that, and newcomers wait until it fits. Without lending, the other standby also keeps room for all of the text.
+
+## What it cost
+
+These are single simulated runs of that fleet, with 8 slots and batches of 60 ms, on a first version that claimed no room at the other standby. Goodput is from 10 to 20 s after the start, and the riders are counted at 20 s, when the slowest fleets may still be filling.
+
+| Lending | Prefill, ms a token | Longest wait | Riders served | Tokens/s |
+| --- | --- | --- | --- | --- |
+| Yes | 0.5 | 3.1 to 2.7 s | 100 | 884 to 854 |
+| Yes | 1 | 3.6 to 2.9 s | 100 | 529 to 541 |
+| Yes | 2.5 | 8.9 to 4.7 s | 77 to 29 | 365 to 240 |
+| No | 0.5 | 7.3 to 1.3 s | 100 | 919 to 846 |
+| No | 1 | 11.1 to 1.7 s | 100 | 798 to 424 |
+| No | 2.5 | 11.8 to 2.2 s | 58 to 18 | 292 to 133 |
+
+`helper-lost` without its faults still seats all 1,400 riders, with 8,250 tokens/s where it had 8,424. Fleets of three servers, and those with no caches, pay nothing.
+
+## What is left
+
+None of these was measured, and no test shows one to be late.
+
+- A lending pool of over six verifiers, or of three with a reserve that has no verifier, still does not hold newcomers to that loss.
+- Nor does any cell while a server of its pool drains. That kept a newcomer out for the whole of one drain.
+- An heir keeps room for the larger of two lost servers' texts, and not for their sum.
+
+## The test
+
+`tests/sim/test_two_losses.py`.
