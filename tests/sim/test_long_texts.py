@@ -7,6 +7,7 @@ from simulated import events, fleet, flowing, scenario
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.verifier import Accelerator
 from draftcell.pool.room import Room
 from draftcell.server.hub.plan import plan_workers
 from draftcell.settings import ControlSettings
@@ -121,6 +122,14 @@ def test_nor_do_the_short_replies_of_two_workers(lend, monkeypatch):
     sim = two_cells(riders, (30_000, 2000, 2000), lend, 2, monkeypatch)
     sim.run_to(8)
     assert 4 <= len(flowing(sim)) <= 4000 / 200
+
+
+def test_nor_do_two_workers_each_count_on_all_of_their_heirs_sequences(monkeypatch):
+    monkeypatch.setattr(Accelerator, "cache_sequences", property(lambda own: own.cache_tokens // 10_000), raising=False)
+    riders = [{"cell": cell, "count": 20, "join_s": [3, 12], "reply_tokens": 900} for cell in (0, 1)]
+    sim = two_cells(riders, (640_000, 80_000, 80_000), True, 2, monkeypatch)
+    sim.run_to(14)
+    assert 4 <= len(flowing(sim)) <= 16
 
 
 def test_another_cells_guests_do_not_take_the_room_of_its_only_heir():

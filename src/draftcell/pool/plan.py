@@ -85,8 +85,7 @@ def make_plan(before: Snapshot) -> Plan:
     orders, room = copies.orders, room_of(pool, heirs)
     sooner = [each for each in level(pool, free) if each.column not in placed]
     moves += _with_room(pool, room, sooner) if pool.caches else sooner
-    losses = failover, move, lost, fast, room, both
-    plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, *losses)
+    plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room, both)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
         spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S

@@ -113,5 +113,6 @@ def room_of(pool: Snapshot, heirs: Flags) -> Room:
     texts = tuple(map(Text, pool.whole[long].tolist(), pool.to_come[long].tolist(), pool.host[long].tolist()))
     names, hosts = [pool.me, *pool.names], {HOME, *(text.host for text in texts)}
     others = {row: np.array([stock.spoken_for.get(names[row], 0) for stock in pool.stocks], float) for row in hosts}
-    own = min(peak(pool.whole[home], pool.to_come[home]), pool.stocks[HOME].peak)
+    by_keys = int(np.count_nonzero(home) * pool.least_room)
+    own = min(max(peak(pool.whole[home], pool.to_come[home]), by_keys), pool.stocks[HOME].peak)
     return Room(pool.room - pool.prefixes, heirs, pool.staying, float(short), others, own, texts)

@@ -61,6 +61,7 @@ class Snapshot:
     with_checks: float  # tokens that the primary's next batch could prefill beside its checks
     kept: float  # of any cache, for sessions that resume
     caches: bool  # the verifiers have them
+    least_room: float = 0.0  # that any text takes, if the engine limits its sequences
     me: str = ""  # the primary's name
 
     def __post_init__(self) -> None:

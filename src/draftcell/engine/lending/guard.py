@@ -109,7 +109,7 @@ class Guard:
             staying = list(compress(survey.helpers, survey.pool.staying[1:]))
             if now > self._restarting_until:
                 most = min(most, plan.most_peak - sum(self._sent))
-        needed, limit = text.entry.tokens + text.longest, Limit.CACHE
+        needed, limit = prefill.budget.at_least(text.entry.tokens + text.longest), Limit.CACHE
         helper = placement.destination(text) if new else None
         room = self._room_with(text, helper) if new else None
         if room is not None and not room.fits:
@@ -135,14 +135,19 @@ class Guard:
             return None
         survey, plan = self._latest
         host = survey.helpers.index(helper) + 1 if helper in survey.helpers else HOME
-        return plan.room.adding(Text(survey.own_tokens(text), text.longest, host))
+        return plan.room.adding(Text(self._tokens(text), text.longest, host))
+
+    def _tokens(self, text: CachedText) -> int:
+        """That a newcomer's prompt counts for. With its reply, it takes at least one sequence's part of a cache."""
+        tokens = self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens
+        return self._placement.prefill.budget.at_least(tokens + text.longest) - text.longest
 
     def _spend(self, session: bytes, text: CachedText, room: Room | None, now: float) -> None:
         """Two cells may each count on the other's room at once. So one that spends more than a cache keeps back takes
         its own room first, and then asks again. At least one of the two then sees what the other has taken."""
         if self._latest is not None and room is not None:
             self._latest[1].room = room
-        self._unasked += (self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens) + text.longest
+        self._unasked += self._tokens(text) + text.longest
         if self._unasked > (room.short if room else self._placement.prefill.budget.kept):
             self._unsure[session] = self._held_at = now
             if self._latest is not None:

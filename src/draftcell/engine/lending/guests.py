@@ -95,7 +95,7 @@ class GuestTexts:
                 queue.add(text, Rank(rank), now + within_s)
                 if rank <= Rank.NEW and within_s != AT_ONCE:  # it will be checked here
                     if rank == Rank.NEW and now >= text.live_until:  # so that this very answer shows the room as taken
-                        self._prefill.budget.peak += text.entry.tokens + text.longest
+                        self._prefill.budget.peak += self._prefill.budget.at_least(text.entry.tokens + text.longest)
                     text.live_until = now + max(within_s, 0) + LIVE_S
         return {
             session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) else Rank.NONE)

@@ -151,7 +151,7 @@ class Placement:
         kept_away = self.foreign[seat] or was.stays or (was.host and self.at_home > self.most_at_home)
         if helper is not None:
             self.assign(seat, helper)
-            helper.stock.room -= _needs(helper, text)
+            helper.stock.room -= self.prefill.budget.at_least(_needs(helper, text))
         elif new or (not kept_away and text.missing() <= self._allowance(seat, self.prefill.pace.top_up)):
             self.assign(seat, None)
         elif self.cached_at.pop(text.entry.key, None):
@@ -165,7 +165,8 @@ class Placement:
         long = self.invited and text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2)
         if not self.invited or (long and not self.full()):
             return None
-        needed = (most := text.prompt_tokens + text.longest) + self.prefill.budget.kept
+        most = self.prefill.budget.at_least(text.prompt_tokens + text.longest)
+        needed = most + self.prefill.budget.kept
         able = (helper for helper in self.invited if helper.engine == self.prefill.engine)
         roomy = (h for h in able if h.stock.room >= max(needed, most + h.stock.owed * (not self.own.leaving)))
         best = min(roomy, key=lambda helper: helper.turn_s, default=None)

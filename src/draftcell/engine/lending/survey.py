@@ -82,6 +82,7 @@ class Survey:
             with_checks=placement.allowance,
             kept=placement.prefill.budget.kept,
             caches=placement.prefill.needed,
+            least_room=placement.prefill.budget.key_tokens,
             me=placement.me,
         )
 

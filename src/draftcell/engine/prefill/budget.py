@@ -44,7 +44,7 @@ class CacheBudget:
         self._claims = Claims()
         self._cache = cache
         self._most_unowed = int((NEW_PART - OWN_PART) * cache.whole)  # that is kept for texts which may never come
-        self._key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
+        self.key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
         self._expected: dict[str, tuple[int, float]] = {}  # by phone: the most tokens of its text, and until when
         self._awaited = 0  # the room that is kept for those
         self._line: dict[bytes, Waiting] = {}  # by session
@@ -102,6 +102,10 @@ class CacheBudget:
         """With more, this verifier would prefill too slowly for a neighbour's failover."""
         return self._claims.most_sessions(now)
 
+    def at_least(self, tokens: int) -> int:
+        """The room that a text of so many takes, as one of the engine's sequences."""
+        return max(tokens, ceil(self.key_tokens))
+
     def too_long(self, text: CachedText) -> bool:
         return self._most(text) > NEW_PART * self._cache.whole
 
@@ -142,7 +146,7 @@ class CacheBudget:
         self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed // self.workers)
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
-        warm = int(sum(max(text.entry.held, self._key_tokens) for text in kept))
+        warm = int(sum(max(text.entry.held, self.key_tokens) for text in kept))
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
 
     def _claimed(self, now: float) -> int:
@@ -154,7 +158,7 @@ class CacheBudget:
         return max((each.tokens for each in self._line.values() if each.place < place), default=0)
 
     def _most(self, text: CachedText) -> int:
-        return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self._key_tokens))
+        return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self.key_tokens))
 
     def _forecast(self, now: float) -> tuple[int, int]:
         live = [text for text in self._cache.texts if now < text.live_until]
@@ -167,5 +171,5 @@ class CacheBudget:
         to_come, lengths = to_come[order], np.array([text.entry.tokens + len(text.tokens) for text in live])[order]
         totals = shared + lengths.cumsum() + to_come * np.arange(1, len(live) + 1)
         too_full = to_come[totals > FULL_PART * self._cache.limit]
-        by_keys = ceil((len(live) + len(parts)) * self._key_tokens)
+        by_keys = ceil((len(live) + len(parts)) * self.key_tokens)
         return max(int(totals.max()), by_keys), int(too_full.min(initial=NO_LIMIT))
