@@ -54,6 +54,10 @@ class Notices:
         scenario = self._scenario
         every_s = scenario.notice_every_s or scenario.duration_s
         for cell in scenario.cells if scenario.notice_bytes else ():
+            call = self._latest.get(cell)
+            unanswered = self._stormbound_s[cell] and call and call.text not in self._texts  # the count may hide it
+            if call and unanswered and max(call.t, self._from_s) + SLOWEST_CALL_S + REPLACED_S < scenario.duration_s:
+                self._verdicts.broken("bench", call.t, f"a call to publish a notice of cell {cell} never returned")
             held_s = self._slow_calls[cell] * max(SLOWEST_CALL_S - every_s, 0) + self._stormbound_s[cell]
             due = max((scenario.duration_s - held_s) // every_s, 1)
             if (count := len(self._posted[cell])) < due:
