@@ -39,6 +39,7 @@ The record missed the notice, since the store was down until the power cut or wa
 Take two histories. In the first, the power fails before anything is published, and a does not start. In the second, c and the store go down, the notice is saved on a and b, the power fails, b's folder is put back, and a does not start.
 The store, b and c hold the same bytes in both. The promises have new requests served in the first, with the notice that is wrong in the second. No design does both, and the table has the price of choosing the other.
 A power cut with one machine off is routine in a metro, and the second history takes four faults more.
+A reviewer pointed out that this is a trade-off and no impossibility, since newcomers may be refused. So it stays a known issue, and not a limit of the promises.
 
 ## The test
 
