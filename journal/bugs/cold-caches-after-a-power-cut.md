@@ -44,5 +44,17 @@ A station that restarts while its backhaul is cut has only its own verifier. Wit
 
 ## In 0.6.0
 
-That arithmetic binds only a cell that has admitted so much. Admitting no more live text than the pool can prefill in the 5 s would keep the promise, at an estimated 120 to 155 riders a verifier where there are now 800. Time ran out before that was built or measured.
+That arithmetic binds only a cell that has admitted so much. So `assistant`, one station of 800 riders on three servers, was simulated with a trial patch that refused newcomers above a limit on live text. Its power was cut at 60 s.
+Each row is one run, and seats and goodput are from its last 20 s before that.
+
+| Limit for each verifier | Seats | Tokens/s | Refusals | Late resumes | Last resume |
+| --- | --- | --- | --- | --- | --- |
+| None, without lending | 797 | 3,717 | 0 | 574 | 15.7 s |
+| None | 794 | 6,568 | 0 | 472 | 8.3 s |
+| 32,000 tokens | 464 | 5,083 | 6,448 | 17 | 5.1 s |
+| 28,000 tokens | 385 | 3,915 | 8,004 | 0 | 4.7 s |
+
+The limit that kept the 5 s cost 52% of the seats and 40% of the goodput, with two idle verifiers to help. One between those two might cost a little under half. Where every station is full, 28,000 tokens are about 126 riders of 800.
+That would be paid all day, so no limit was kept, and the bug is open. A pool with much idle room needs no limit. No cheaper way was measured.
+
 A tester also saw recoveries of 7 to 15 s with workers or a plug-in on four cores, and late ones while a full cell made its TLS handshakes. Neither was traced, and no test shows them.

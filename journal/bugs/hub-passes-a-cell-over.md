@@ -15,19 +15,21 @@ Both fleets are simulated, with caches of 4,000 tokens. No admitted reply is lat
 
 - Cells of one worker share a line for its cache, in the order of their first refusals. A small cell's rider stood behind a busy cell's whole crowd, and the line moved about once in 30 s.
 - In the second seed the head of that line waited for its heir's worker, which [was never asked for more room](hub-refuses-a-long-prompt.md).
+- Between workers, free room went to the one that had refused the most, so a cell of one rider lost to any crowd. A later run of the second seed showed that.
 
 The checker passes both, since the caches are soon full. It does not ask who filled them.
 
 ## The fix
 
 While a cell has no reply, its riders stand in the line from the time of its last admission. So they pass a waiting text only once, and a stream of short requests cannot keep a long one out for ever, as it could if an empty cell always went first.
+A worker with no reply gets free room before the others, if it wants at most half of the cache.
 
 ## What it cost
 
-A busy cell's rider may wait for one more reply from each other cell of its cache. Goodput was measured only [with the other changes to claims](no-room-for-a-long-reply.md#several-cells-and-one-heir).
+A busy cell's rider may wait for one more reply from each other cell of its cache. Goodput was not measured.
 
-A cell still waits while running replies fill the cache. Between workers, free room goes to the one that has refused the most, so a small cell with a worker of its own can wait longest, as in [seed 65000075](seeds-that-still-fail.md).
+A cell still waits while running replies fill the cache.
 
 ## The tests
 
-`test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one` in `tests/sim/test_open_seeds.py` judges both seeds without that excuse. `test_an_empty_cells_rider_goes_ahead_of_a_busy_cells_line` is in `tests/sim/test_long_texts.py`.
+`test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one` in `tests/sim/test_open_seeds.py` judges both seeds without that excuse. `test_an_empty_cells_rider_goes_ahead_of_a_busy_cells_line` is in `tests/sim/test_long_texts.py`, and the workers' order is in `tests/verifier/test_owner.py`.

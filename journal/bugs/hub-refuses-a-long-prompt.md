@@ -20,7 +20,7 @@ A busy cell's hope keeps none of the heir's own riders out, since hopes once mad
 
 ## What it cost
 
-It was measured only [with the other changes to claims](no-room-for-a-long-reply.md#several-cells-and-one-heir).
+It was not measured.
 
 ## The test
 

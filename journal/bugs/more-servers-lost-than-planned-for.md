@@ -12,7 +12,7 @@ A cell's primary and five of its seven helpers die together. In the simulator re
 
 A wide pool keeps little text warm, since its verifiers could prefill it together. The survivors need the cold text divided by their rates, as [after a power cut](cold-caches-after-a-power-cut.md), and no order of work shortens that.
 
-The primary and one other server are allowed for. Allowing for any number would need all of the text warm on every server that might survive. In a pool of eight that is seven more prefills of every token, and eight times the cache.
+The primary and [one other server](standby-lost-with-its-primary.md) are allowed for. Allowing for any number would need all of the text warm on every server that might survive. In a pool of eight that is seven more prefills of every token, and eight times the cache.
 Each further loss that is allowed for costs goodput all day, so the number is a choice, but no number covers every case.
 
 ## The test

@@ -26,6 +26,8 @@ Each waiting phone keeps out as many newcomers as it would if it were served. In
 The cell cannot know its size, and at first kept nothing for it. While its phone asks, it now keeps a seat, and as much of the cache as the model's context, up to 45% of the cache for all such phones.
 With the 7% that is always kept for resumes, such replies go on at once if together they need at most 52%. In the test, newcomers then have 1,800 tokens of 4,000, where they had 3,600.
 
+At first each of a hub's workers kept that much of the whole cache, and a tester found that two of them shut an empty hub. They now divide it.
+
 ## What is left
 
 Replies that need more than that can still wait, as can one whose phone first asks after newcomers have filled the cache.
@@ -33,4 +35,4 @@ Keeping the whole cache would mend the first, but one phone that named a session
 
 ## The tests
 
-The last two in `tests/sim/test_late_waiting.py`. The case of a text that fills four fifths of the cache is expected to fail.
+The last three in `tests/sim/test_late_waiting.py`. The case of a text that fills four fifths of the cache is expected to fail.

@@ -39,7 +39,7 @@ Three simulated cells of 8 riders on caches of 4,000 tokens gave 184 tokens/s wi
 ## Several cells and one heir
 
 A tester of that fix gave one server two cells and a cache of 8,000 tokens, and its heirs 4,400 and 2,400. Each cell admitted a text of 3,150. After the kill, one waited 20 to 24 s, in three runs of three. 8abbf692 does the same.
-Variants of that fleet in the simulator showed three more ways to spend an heir's room twice.
+Variants of that fleet in the simulator showed three more ways to spend an heir's room twice, and a tester of those fixes found the last.
 
 | Cause | Fix |
 | --- | --- |
@@ -47,10 +47,14 @@ Variants of that fleet in the simulator showed three more ways to spend an heir'
 | A hub's workers each counted on all of a plain heir's room, for short texts too | The same |
 | "Long" went by the primary's cache, so one of 100,000 tokens packed nothing for small heirs | It goes by the largest heir's cache, if that is smaller |
 | Another cell's guests took the room that an heir was keeping. Of 3,100 tokens, 1,232 were left. | A helper says what it owes, and no session starts or moves there into that room by choice. A drain or a failover still may. |
+| Workers added up their tokens, but each counted on all of an heir's `cache_sequences` | A text counts as at least one sequence's part of the cache. On real processes, heirs of 16 sequences each then took the 32 admitted riders within 3.4 s. |
 
 A newcomer's claim now goes out with the question that confirms it. If the answer turns the cell to another heir, it asks again, since a third cell may have turned there too.
 
-What this costs in goodput has not been measured.
+A first version also sent a newcomer home when the room there was owed, and so refused it although a helper had room. It now starts on that helper.
+
+What this costs in goodput was not measured alone. Over 101 simulated fleets of `chaos` with caches, the first three fixes and those for hubs left no late token.
+A sequence's part goes by the primary's engine, so an heir with more tokens to each sequence may still be counted on for too many. That was not tried.
 
 The first fix had also made [hubs refuse long prompts](hub-refuses-a-long-prompt.md).
 

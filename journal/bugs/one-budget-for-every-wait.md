@@ -90,7 +90,7 @@ Busy fleets with slow verifiers seat fewer phones, and fill more slowly.
 - **A second loss before the copies are made.** A failover or a drain must put sessions on helpers, whatever the budget says. With batches of over about 100 ms, the loss of such a helper can take over 2 s however warm the text:
   at 300 ms the turn has waited up to 1.4 s there, noticing takes 0.4 s, and the next verifier needs 1.1 s. In a narrow pool whose caches have no room for second copies, new sessions are not refused on that account.
   With four full servers and 300 ms batches, a second loss 3 or 5 s after the first broke a time on six seeds of six: waits of up to 2.9 s, and resumes of up to 7.1 s. Those three terms come to 2.9 s with every text warm, so no copying could mend it.
-  `tests/sim/test_open_waits.py` tries six seeds, and is expected to fail on at least one.
+  `tests/sim/test_open_waits.py` tries six seeds, and is expected to fail on at least one. Admitting only what a new primary could check with no helper might mend it. Time ran out before that was tried.
 
 ## What failed or was guessed wrong
 

@@ -42,6 +42,17 @@ At 98c37617, none failed of 130 of `first` from 67000000 or 250 of `sited` from 
 | 77000466 `hub` | Not home in 30 s | Not traced |
 | 77000380, 77000487 and 77001185 `hub`; 77000786 `first` | Nothing. They were late at 8abbf692. | Not traced, so they may pass only because their runs have shifted. |
 
+## Replayed at b2221485
+
+| Seeds | What the check says | Cause |
+| --- | --- | --- |
+| 77001724 `notices`, 77001780 `hub` | Nothing, even with no excuse for refusals | [Mended](hub-passes-a-cell-over.md). On the way they showed [two](notice-pushed-a-reply-out.md) more [bugs](warm-copy-passed-over.md), which are mended too. |
+| 65000075 `hub` | Nothing, and every cell gets tokens | Its cause is [mended](hub-passes-a-cell-over.md) for a worker that wants at most half of the cache. |
+| 82000124 `notices` | A wait of 2.08 s | A hub with a full disk handed over its cells and went on checking their replies. Half a second later the new primary took two of those from it, and prefilled one anew at about 220 tokens a second. Why they were taken was not traced. |
+| 82000005 `sited` | A resume 12.3 s late | The site's disk was killed for good, and the cell was recovered in doubt. That fleet has no caches, and refused nobody. |
+| 60002026 `hub` | No phone of one cell got a token | Not traced again |
+| 77001315 `third`, 77001165 `notices`, 77000466 `hub` | Nothing | Not traced, so they may pass only because their runs have shifted |
+
 ## The sweeps of 0.5.0 in all
 
 Each batch took the next seeds on the newest commit, so no one commit had them all. An [earlier simulator](../simulator-bugs.md) had also run these numbers, with fewer fleets and faults.

@@ -37,6 +37,8 @@ which can pass 2 s. Before, only the riders who had been refused waited.
 
 A cell kept one seat in fifty for riders from other cells, so the 21st to move into a cell of 980 had no share. A neighbour can lend turns, but no uplink. So a cell of a fleet now admits newcomers only up to 850 phones.
 That costs a cell of 980 13% of its seats, and one of 800 nothing. Its goodput was not measured. A fleet of one cell still seats 1,000.
+It is paid whether or not anybody moves, and the test's train has its shares only because 120 of the 970 riders there are refused. `hub` now seats at most 6,800 of its 8,000 phones at once, where it could seat 7,840.
+Cells of 900 to 980 in `hub-lost`, `full-heirs` and `fleet-faults` are held to 850 too, so those faults meet a lighter load. Keeping shares only after a train has come would cost less, but leave every first train without them.
 
 ## What is left
 

@@ -18,7 +18,7 @@ The forecast supposed the loss of one helper at a time, and each cell counts on 
 
 ## Why the rest is left
 
-In a pool of four, any two survivors would need nearly all of the text. Covering one loss there already costs about a quarter of the goodput. That was not run. Cells also still do not share out the survivors' prefill.
+In a pool of four, any two survivors would need nearly all of the text. Covering one loss there already costs about a quarter of the goodput. That was not run, and time ran out again in 0.6.0. The manual's forecast names two helpers only for a pool of five or more. Cells also still do not share out the survivors' prefill.
 
 ## The test
 

@@ -24,7 +24,7 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=ViolationError, reason=reason)
 
 
-@known("after a power cut the pool has more text to prefill than fits in 5 s")
+@known("cold-caches-after-a-power-cut.md")
 def test_replies_resume_after_a_power_cut_that_empties_every_cache():
     sim = fleet(CACHED, {"count": 40, "prompt_bytes": 1200, "reply_tokens": 1000}, lend=True)
     sim.run_for(20)
@@ -45,7 +45,7 @@ def test_turns_go_on_through_a_move_home():
     sim.conclude(waits_from_s=sim.now_s)
 
 
-@known("with 300 ms batches, a second loss comes before the failover's sessions have other copies")
+@known("one-budget-for-every-wait.md")
 def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
     verifier = {"max_batch": 8, "fixed_ms": 300, "jitter": 0.1, "prefill_token_ms": 2.5, "cache_tokens": 40_000}
     groups = [{"cell": cell, "count": count, "prompt_bytes": [100, 300]} for cell, count in enumerate((24, 15, 15, 15))]
