@@ -504,3 +504,8 @@ def test_a_planted_mutant_is_caught(mutant, monkeypatch):
     monkeypatch.setitem(BUGS, mutant, edits)
     with planted(mutant), pytest.raises((AssertionError, ViolationError)):
         history()
+
+
+def test_a_question_alone_keeps_the_reply_of_a_rider_who_waits_in_the_next_cell(monkeypatch):
+    monkeypatch.setattr("draftcell.cell.sought.SoughtReplies.tick", lambda *_: None)
+    a_move_into_doubt()
