@@ -38,6 +38,7 @@ The erasure wins if the session's primary has changed or restarted, or the rider
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 
-After a power cut no fix is possible without trusting dates. A reply before the erasure and a long outage leave the same bytes and messages as a reply after it and a short one.
+After a power cut, a reply before the erasure and a long outage leave the same bytes as a reply after it and a short one. Only dates tell them apart, or a running phone's word for how long it waited.
+Neither is trusted, since a wrong one would keep erased text.
 A failover or a move could be mended, and there was no time to build that. A standby hears of the erasure before it can claim the cell, so it would have to spare its own copy, which today takes a primary's new rank.
 It would also need a bound on each session's age that a write which lay in its socket cannot shorten. The test of a restarted primary is expected to fail.

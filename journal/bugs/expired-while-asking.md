@@ -1,6 +1,6 @@
 # A reply expired while its phone was asking for it
 
-State: fixed, unless neither the new cell nor the record store reaches the old one
+State: partly fixed; a wait needs a link between the cells, or the record store
 
 Found by: testers of the core and of moves, on real processes at 8abbf692
 
@@ -36,7 +36,7 @@ A reader of that fix found that the reply also expired if only the two cells wer
 Her own cell's disks were then restored, but for one that was away. She asked each second, but her cell had forgotten where the reply went, and it expired in the other.
 
 A request that waits, and whose reply may be elsewhere, now goes into a list in the record store (`cell/sought.py`). Every server reads that 30 times a retention, and a cell that has the reply keeps it.
-The model's mutant is `wait-untold`, and the last three tests of `tests/sim/test_asking_keeps.py` show both cases on the servers' code.
+The model's mutant is `wait-untold`, and the later tests of `tests/sim/test_asking_keeps.py` show both cases on the servers' code.
 
 | Other options, by reasoning | Why not |
 | --- | --- |
@@ -53,4 +53,5 @@ A server's requests now stand in one line, and it drops none from the list that 
 ## What is left
 
 If neither the new cell nor the store reaches the old cell for `retention_s`, the reply expires. A site whose backhaul is cut receives exactly what it would if the rider had gone home, and must then delete the text.
-A third server could still help if it alone reached both cells while one of them lacked the store. That was not built.
+A third server could still help if it alone reached both cells while one of them lacked the store. That was not built, and its test is expected to fail.
+The list's delay and size are limits of this design too.

@@ -30,4 +30,4 @@ Not without breaking its promise to serve again after a restart during a cut. Th
 - Letting only replies that were under way go on does not help, since hers may have been under way at the backup.
 - Waiting only after a long stop does not help either. The backup may be a minute old, and the 5 s count from the repair however long the power was off.
 
-The site already waits where it may: it is in doubt, so for `retention_s` it serves a saved reply only to its own phone, and only if that vouches for it. The judge keeps its excuse for this seed.
+The site already waits where it may: it is in doubt, so for `retention_s` it serves a saved reply only to its own phone, and only if that vouches for it. Seed 60003947 now passes with no excuse, but nothing was mended: the test above still shows the case, and the judge keeps its excuse.

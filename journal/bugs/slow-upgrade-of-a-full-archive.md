@@ -1,6 +1,6 @@
 # An upgrade with 100,000 saved replies takes over 5 s
 
-State: open
+State: partly fixed; the conversion is quicker, but the reply was still late on shared cores
 
 Found by: a tester of the operator's tools, at 8abbf692
 
@@ -12,9 +12,16 @@ Two servers of 0.4.0 held 100,000 finished replies. The tester's running reply w
 
 `Binding.start` rewrites every session in the new format before the folder is opened.
 
-## Options
+## What was done
 
-Neither was built.
+Finished replies now go straight to the archive's files, and not through the table. That cut the conversion from 4.7 s of CPU to 2.5 s.
+Reading each old file in one call, and making one origin for each second, saved a quarter of the rest: 3.0 s became 2.3 s, when the machine was busier.
+
+The tester's case took 10.7 s before, and 6.1 and 6.3 s after. Two servers and etcd shared three cores with much other work, and a plain restart took 1.5 s. It was not run on a quiet machine.
+
+The conversion now holds one old file and every session's id in memory. Its time still grows with the archive.
+
+## What is left to try
 
 - Convert the running replies first, and the rest while serving. A copy would then be whole while some of its sessions are unread, so comparisons, erasures and expiry would each need to wait or read both formats.
 - Convert ahead, while the old release runs. Its files change meanwhile.

@@ -44,6 +44,18 @@ def test_a_reply_is_kept_while_it_waits_for_room(cell, monkeypatch):
     assert resume(waiting, shown, from_cell=0).wait_for(wire.Ack).position == len(shown)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired-while-asking.md")
+def test_a_reply_is_kept_if_only_a_third_server_reaches_both_cells():
+    sim = fleet(retention_s=RETENTION_S)
+    shown, waiting, table = leave(sim, begin(sim)), Probe(sim, cell=4), sim.primary(0).node.copies[0].table
+    sim.store.cut_off(None)
+    sim.faults.cut([pair for name in WEST for pair in ((name, "s4"), ("s4", name))])
+    for _ in range(RETENTION_S):
+        resume(waiting, shown, from_cell=0)
+        sim.run_for(2)
+    assert table.get(SESSION) is not None or waiting.all(wire.Admit)
+
+
 def test_a_reply_is_kept_while_its_rider_waits_in_a_cell_that_is_cut_off():
     sim = fleet(retention_s=RETENTION_S)
     shown, heal, waiting = leave(sim, begin(sim)), part(sim), Probe(sim, cell=4)
