@@ -1,6 +1,6 @@
-# An ordinary server that inherits a hub's cells was late
+# An ordinary server that inherits a hub's cells is late
 
-State: fixed
+State: partly fixed
 
 Found by: [the metro of 40 stations](../metro.md)
 
@@ -37,9 +37,14 @@ A real standby's worker reported 9,000 to 16,000 turns a second, which allows 90
 The hub of [the starved district](starved-servers-in-a-metro.md#the-district-on-one-machine) has ordinary heirs. Two real runs on a quiet host refused nobody.
 In four simulated ones, refusals went from 71, 167, 41 and 52 to 69, 2,503, 590 and 521, and goodput did not fall by over 1%. Those runs had eight in place of ten, and two small changes to the rule for moves.
 
+## What is left
+
+A reviewer found that slower heirs are still late: riders resumed after 5.7 s at 40 µs a call, and 7.2 s at 60 µs. The hub seated over 50 riders a cell at both speeds.
+Those heirs slow down just as the crowd joins, so the likely cause is that their estimates and the limit each take a second or more to fall. Time ran out before that was shown or mended.
+
 ## The tests
 
 `test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` and `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` in `tests/sim/test_hub.py`.
 
 The second used to slow the hub as well, to 80 µs a call. It did not show this bug: the hub then seated only eight riders a cell, and an idle heir was 70% busy. It was late with one rider a cell too, so no admission could pass it.
-That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has a quick hub, and judges every promise.
+That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has a quick hub, and judges every promise. Its two slowest cases are expected to fail. That of 20 µs failed before this work, but now passes without the limit too.

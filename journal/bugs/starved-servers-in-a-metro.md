@@ -64,7 +64,10 @@ These are all of its runs on real processes, on nine cores. The host withheld mo
 
 ## What is left
 
-A loss far beyond two thirds is still late if it is sudden, since the process must run two ticks to see it. So is one that every standby shares, and now and then one with stops of 0.3 s. The metro was not run again.
+A loss far beyond two thirds is still late if it is sudden, since the process must run two ticks to see it. So is one that every standby shares, and now and then one with stops of 0.3 s. The three late waits above were guests of a starved helper.
+
+With servers and phones on the same nine cores, of which the host withheld 42 to 48%, `full-heirs`, `cut-off-station` and `district-power-cut` were late, by up to 2.5 s. Their phones ran 0.12 to 0.48 s late at p99.
+In `cut-off-station` the first late waits came at a move for want of CPU. The rest were not traced, so the two thirds are shown only for the simulator and the district on a quiet host. The metro was not run again.
 
 ## The tests
 

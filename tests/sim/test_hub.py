@@ -12,6 +12,7 @@ from draftcell.lab.sim.lasting import Lasting
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.trial import Trial
+from draftcell.lab.sim.world import LateError
 from draftcell.settings import ControlSettings
 from draftcell.verifier.messages import Demand
 from draftcell.verifier.shares import time_shares
@@ -133,7 +134,11 @@ def test_an_idle_worker_counts_on_the_part_of_a_cell_that_waits_to_move_to_it_an
     assert time_shares([busy, Demand(coming=30)]) == [1.0, 0.75]
 
 
-@pytest.mark.parametrize(("call_s", "count"), [(20e-6, 150), (30e-6, 100)])
+STILL_LATE = pytest.mark.xfail(strict=True, raises=LateError, reason="late-waits-after-a-hubs-crash.md")
+SLOWEST_HEIRS = [pytest.param(call_s, 60, marks=STILL_LATE) for call_s in (40e-6, 60e-6)]
+
+
+@pytest.mark.parametrize(("call_s", "count"), [(20e-6, 150), (30e-6, 100), *SLOWEST_HEIRS])
 def test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells(call_s, count):
     stations = [{"server": 0, "cells": [0, 1, 2, 3], "verifier": {"max_batch": 128}}]
     scenario = hub([count] * 4, 60, {"max_batch": 64, "fixed_ms": 40}, {"reply_tokens": 1000}, stations=stations)
