@@ -9,34 +9,25 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [On servers with workers, one running reply makes a cell refuse a long prompt](hub-refuses-a-long-prompt.md) | open | a tester of [the fix for long replies](no-room-for-a-long-reply.md) |
-| [A full fleet now and then spends its reserve on newcomers](cells-reopen-together.md) | open | a test that failed when a message between servers grew by one byte |
-| [A server that was drained or dead in a change of model comes back with the old one](drained-server-keeps-the-old-model.md) | open | a tester of [the fix for stranded replies](change-of-model-stranded-replies.md) |
-| [A hub refuses one cell's riders while its other cells fill the cache](hub-passes-a-cell-over.md) | open | `chaos`, and a review of the checker's excuse for refusals |
-| [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | open | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
-| [Running clients never reach a station again once their cell is removed](clients-keep-a-removed-cell.md) | open | a tester of the clients |
-| [A repeated request waits for a cell that is closed or down, long after its reply expired](old-request-waits-for-a-closed-cell.md) | open | a tester of moves |
-| [A returning home never heard of a rival edition's revocation](unheard-rival-edition.md) | partly fixed | a tester of access and the operator's tools |
-| [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | open | the simulator's random faults, and the model of saved state |
+| [A reply that is converted from 0.4.0 can expire a second early](converted-reply-expires-early.md) | open | the model of saved state, in seed 8906. 62173ff9 fails it too. |
+| [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
+| [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | partly fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
+| [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | partly fixed | the check of the promises, and a tester of the known limits |
-| [Any erasure deletes the files that a disk cannot read](erasure-takes-unread-files.md) | open | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
 | [A reply expired while its phone was asking for it](expired-while-asking.md) | partly fixed | testers of the core and of moves |
-| [A full disk keeps expired text until it has room](full-disk-keeps-expired-text.md) | open | the author of [the start on a full disk](full-disk-cannot-start.md) |
-| [A change of model in a busy fleet passes the 2 s](late-waits-in-a-change-of-model.md) | open | judging the waits of a test that had counted only refusals, in the simulator |
+| [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
-| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | open | a tester of the network |
 | [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | open | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |
-| [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | open | a tester of the promises |
-| [Servers that keep restarting keep a former candidate for too long](restarts-keep-a-former-candidate.md) | open | the simulator, once its folders had a list of candidates as real ones do |
+| [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | partly fixed | a tester of the promises |
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | open | the simulator's random faults, seed 60003947 |
-| [A resume waits for as long as only the way up to the primary is cut](resume-that-is-not-heard.md) | open | the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too. |
+| [A resume waits for as long as only the way up to the primary is cut](resume-that-is-not-heard.md) | partly fixed | the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too. |
 | [With a real model, a power cut takes 11 s](slow-start-of-a-real-model.md) | open | a tester of the operator's tools |
-| [An upgrade with 100,000 saved replies takes over 5 s](slow-upgrade-of-a-full-archive.md) | open | a tester of the operator's tools |
+| [An upgrade with 100,000 saved replies takes over 5 s](slow-upgrade-of-a-full-archive.md) | partly fixed | a tester of the operator's tools |
 | [Some rules of saved state had no test that could fail](tests-that-could-not-fail.md) | partly fixed | a review of the tests |
-| [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | open | a reader of the manual |
-| [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | open | the model of saved state, and `chaos` |
+| [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | partly fixed | a reader of the manual |
+| [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | partly fixed | the model of saved state, and `chaos` |
 | [Erasures, closed lines and etcd's history grew without a bound](what-only-grows.md) | partly fixed | the authors of [the set of erasures](../erasure-set.md) and of [lines](../lines-and-ranks.md) |
 | [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | partly fixed | `chaos`, seed 60006102 |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
@@ -49,7 +40,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | partly fixed | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
 | [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | open | [simulating `overload-staff`](../staff.md) |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
-| [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A full hub on two cores is late, and its cells move](hub-on-two-cores.md) | partly fixed | measuring the hub |
 | [With long prompts, workers give less than one process](workers-with-long-prompts.md) | partly fixed | small random hubs in the simulator |
 | [Calls into a plug-in had no guard and no bound](calls-into-a-plug-in.md) | partly fixed | the review of 0.3.0 |
@@ -60,7 +50,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
-| [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | partly fixed | the tester of the clients |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
@@ -69,12 +58,37 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
-| [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | partly fixed | the second tester of the operator's tools |
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
-| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | partly fixed | a tester of the core |
-| [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | partly fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
-| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | partly fixed | the authors of the Responses API and of the set of erasures |
-| [A long reply was admitted although no other server had room for it](no-room-for-a-long-reply.md) | partly fixed | a tester of failovers |
+| [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
+| [A new `apply` locked the old release out of its settings](apply-before-the-upgrade.md) | fixed | a tester of the operator's tools |
+| [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
+| [A crash between an upgrade's install and its restart ended every failover](crash-between-install-and-restart.md) | fixed | a tester of the operator's tools |
+| [A download waited for a silent server, while others had the file](download-waits-for-a-silent-server.md) | fixed | a tester of the clients' records |
+| [A drain beside a restart took two servers of one cell](drain-beside-a-restart.md) | fixed | a tester of the operator's tools |
+| [The first edit after an upgrade stopped every enforcer of 0.5.0](first-edit-stopped-old-enforcers.md) | fixed | a tester of the operator's tools |
+| [After a cell moved, `status` said that servers' settings differed](idle-link-showed-old-settings.md) | fixed | a tester of the operator's tools |
+| [A new notice pushed a running reply out of a full cache](notice-pushed-a-reply-out.md) | fixed | `chaos`, in seed 77001724 of `notices`, once [another fix](hub-passes-a-cell-over.md) had shifted its run |
+| [An open live page lost a cell that moved to a new server](open-page-missed-an-added-server.md) | fixed | a tester of the operator's tools |
+| [A test waited for a spare server to report a lost record](test-waited-on-a-spare.md) | fixed | a run of the tests, in which `test_a_lost_record_is_recovered_with_its_sessions` timed out once |
+| [A lost helper's reply was prefilled anew, beside a copy that lacked 11 tokens](warm-copy-passed-over.md) | fixed | `chaos`, in seed 77001780 of `hub`, once [another fix](hub-passes-a-cell-over.md) had shifted its run |
+| [A primary with a wrong date kept every new rider out](wrong-date-kept-riders-out.md) | fixed | a tester of the core |
+| [On servers with workers, one running reply made a cell refuse a long prompt](hub-refuses-a-long-prompt.md) | fixed | a tester of [the fix for long replies](no-room-for-a-long-reply.md) |
+| [A full fleet now and then spent its reserve on newcomers](cells-reopen-together.md) | fixed | a test that failed when a message between servers grew by one byte |
+| [A server that was drained or dead in a change of model comes back with the old one](drained-server-keeps-the-old-model.md) | fixed | a tester of [the fix for stranded replies](change-of-model-stranded-replies.md) |
+| [A hub refused one cell's riders while its other cells filled the cache](hub-passes-a-cell-over.md) | fixed | `chaos`, and a review of the checker's excuse for refusals |
+| [Running clients never reach a station again once their cell is removed](clients-keep-a-removed-cell.md) | fixed | a tester of the clients |
+| [A repeated request waits for a cell that is closed or down, long after its reply expired](old-request-waits-for-a-closed-cell.md) | fixed | a tester of moves |
+| [A returning home never heard of a rival edition's revocation](unheard-rival-edition.md) | fixed | a tester of access and the operator's tools |
+| [Any erasure deleted the files that a disk could not read](erasure-takes-unread-files.md) | fixed | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
+| [A change of model in a busy fleet passed the 2 s](late-waits-in-a-change-of-model.md) | fixed | judging the waits of a test that had counted only refusals, in the simulator |
+| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | fixed | a tester of the network |
+| [Servers that keep restarting keep a former candidate for too long](restarts-keep-a-former-candidate.md) | fixed | the simulator, once its folders had a list of candidates as real ones do |
+| [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | fixed | the tester of the clients |
+| [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | fixed | the second tester of the operator's tools |
+| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | fixed | a tester of the core |
+| [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
+| [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |
+| [A long reply was admitted although no other server had room for it](no-room-for-a-long-reply.md) | fixed | a tester of failovers |
 | [An ask for a saved reply was admitted, and then refused](admitted-ask-was-refused.md) | fixed | a tester of the core |
 | [A change of model stranded running replies for good](change-of-model-stranded-replies.md) | fixed | a tester of the core |
 | [A full disk stopped a server that kept a history](full-disk-and-a-history.md) | fixed | a tester of the core |
