@@ -61,13 +61,15 @@ These are all of its runs on real processes, on nine cores. The host withheld mo
 | Most of the fix | 6% | 144 ms | 0 | 2 | 17,593 | 46 |
 | All | 1% | 46 ms | 0 | 2 | 16,688 | 0 |
 | All, starved from the start | 0% | 34 ms | 0 | 2 | 18,317 | 0 |
+| All | 30% | 186 ms | **120** | 6 | 7,316 | 745 |
 
 ## What is left
 
 A loss far beyond two thirds is still late if it is sudden, since the process must run two ticks to see it. So is one that every standby shares, and now and then one with stops of 0.3 s. The three late waits above were guests of a starved helper.
 
 With servers and phones on the same nine cores, of which the host withheld 42 to 48%, `full-heirs`, `cut-off-station` and `district-power-cut` were late, by up to 2.5 s. Their phones ran 0.12 to 0.48 s late at p99.
-In `cut-off-station` the first late waits came at a move for want of CPU. The rest were not traced, so the two thirds are shown only for the simulator and the district on a quiet host. The metro was not run again.
+In `cut-off-station` the first late waits came at a move for want of CPU, after one bad second on its host. The new rule of two late ticks probably made that move, so it may be too eager.
+`uneven-line` had waits of up to 12.8 s with 36% withheld, and a second `district-power-cut` passed. The rest were not traced, so the two thirds are shown only for the simulator and the district on a quiet host. The metro was not run again.
 
 ## The tests
 
