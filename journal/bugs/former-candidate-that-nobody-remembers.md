@@ -58,4 +58,4 @@ A failover after that `retention_s` also ends a wait, since the new primary cann
 
 ## The tests
 
-`tests/sim/test_holders.py`. What is left is its expected failure.
+`tests/sim/test_holders.py`. What is left is its two expected failures.

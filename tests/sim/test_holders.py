@@ -178,6 +178,16 @@ def test_a_dead_server_holds_up_no_phone_without_tokens_and_an_operator_can_give
     assert keeps_asking(sim, probe, 2) == ["unknown_session"] and sim.record(0).epoch == epoch
 
 
+def test_a_resume_that_began_to_wait_for_a_dead_server_goes_on_waiting_after_the_retention():
+    sim = running(1, servers=9, retention_s=15, for_s=1)
+    start = sim.faults.inject("kill", sim.machines["s8"])
+    for _ in range(7):
+        assert not keeps_asking(sim, probe := resume(sim, [1, 2, 3]), 5) and probe.all(wire.Wait)
+        probe.link.close()
+    start()
+    assert keeps_asking(sim, resume(sim, [1, 2, 3]), 4) == ["unknown_session"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
 def test_a_resume_from_the_start_waits_for_a_forgotten_server_too():
     sim, _, restore = with_a_reply_at_a_passing_home()
@@ -186,6 +196,22 @@ def test_a_resume_from_the_start_waits_for_a_forgotten_server_too():
     sim.watch.forget_epochs([sim.machines["s0"]])
     sim.run_for(6)
     assert not keeps_asking(sim, resume(sim, []), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
+def test_a_wait_for_a_forgotten_server_outlasts_a_failover_after_the_retention():
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    for _ in range(7):
+        if keeps_asking(sim, again := resume(sim, probe.tokens()[:1]), 5):
+            pytest.fail("the wait ended before the failover")
+        again.link.close()
+    sim.faults.inject("kill", sim.primary())
+    sim.run_for(3)
+    assert not keeps_asking(sim, resume(sim, probe.tokens()[:1]), 1)
 
 
 @pytest.mark.parametrize("lists_survive", [False, True])
