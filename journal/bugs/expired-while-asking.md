@@ -17,7 +17,7 @@ Only a seat or a saved wait kept a session. No wait was saved at position 0, or 
 
 - A request that gets no seat stamps its session. If that copy may be short, it saves a wait instead, at any position.
 - The old cell does the same whenever another cell asks for the session, and the new cell saves a wait when no answer comes.
-- A wait at position 0 names no text, so it never prolongs a doubt. Those waits have room of their own, or newcomers could crowd out running replies.
+- A wait at position 0 names no text, so it outlasts the retention only [for an admitted reply](admitted-reply-unknown-after-a-long-doubt.md). Those waits have room of their own, or newcomers could crowd out running replies.
 
 ## The tests
 

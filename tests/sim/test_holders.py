@@ -182,7 +182,8 @@ def test_a_resume_that_began_to_wait_for_a_dead_server_goes_on_waiting_after_the
     sim = running(1, servers=9, retention_s=15, for_s=1)
     start = sim.faults.inject("kill", sim.machines["s8"])
     for _ in range(7):
-        assert not keeps_asking(sim, probe := resume(sim, [1, 2, 3]), 5) and probe.all(wire.Wait)
+        probe = resume(sim, [1, 2, 3])
+        assert not keeps_asking(sim, probe, 5) and probe.all(wire.Wait)
         probe.link.close()
     start()
     assert keeps_asking(sim, resume(sim, [1, 2, 3]), 4) == ["unknown_session"]

@@ -9,6 +9,7 @@ leaves open is each session's text. A session is therefore served only once it i
 
 Any other request is saved (`sessions.waits`) and told to wait. It leaves its session's rank and stamp as they were.
 The record names the missing server, so takeovers inherit the doubt. A full census ends it.
+That census does without a server that is no candidate, once it can hold nothing that anyone is owed.
 The record also says what the doubt began from, since the missing server may know that those copies are short.
 Stamps change while a session waits, so in the end it is their ranks that tell them from what has been served since.
 """
@@ -22,6 +23,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Found, Piece, PreVote, Progress, Record, Removal, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
+from draftcell.replication.holders import holders
 from draftcell.replication.inheritance import run_out
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions import lines, other_texts, waits
@@ -61,6 +63,12 @@ class Doubt:
     @property
     def waiting(self) -> int:
         return len(self._waiting)
+
+    @property
+    def awaited(self) -> list[str]:
+        """Whom the census or the doubt lacks. A recovery would ask those that are being given up too."""
+        called = self._primary.census.awaited
+        return list(dict.fromkeys([*called, *self._given_up])) if called else list(self.missing)
 
     @property
     def left_s(self) -> int:
@@ -119,8 +127,7 @@ class Doubt:
         table, copy = self._table, copy if copy and copy.head.phone == phone else None
         if not self.missing or (copy and lines.line_of(table.cleared.get(name, 0)) == table.line):
             return True
-        saved = {wait: second for wait, second in table.waits.items() if wait.session == name}
-        named = (wait for wait in waits.standing(saved) if wait.owner == owner(phone) and wait.position)
+        named = (wait for wait in self._waits_of(phone, name) if wait.position)
         return not self.left_s and all(copy and copy.begins_with(wait.position, wait.text_hash) for wait in named)
 
     def whole(self, session: Session) -> bool:
@@ -132,6 +139,19 @@ class Doubt:
             return True
         matches = copy.begins_with(request.position, request.text_hash) if copy else asked
         return matches and request.vouch == self._name
+
+    def owes_admission(self, phone: str, request: Resume) -> bool:
+        """Whether a resume of a session that has no copy here must go on waiting, although it names no text.
+
+        A phone sends one only for a reply that this cell admitted. With another cell's name it may be a repeated ask.
+        """
+        if not self.missing or request.position or request.trial or request.from_cell not in (None, self._context.cell):
+            return False
+        return bool(self._waits_of(phone, request.session))
+
+    def _waits_of(self, phone: str, name: bytes) -> list[Wait]:
+        saved = {wait: second for wait, second in self._table.waits.items() if wait.session == name}
+        return [wait for wait in waits.standing(saved) if wait.owner == owner(phone)]
 
     def clear(self, session: Session) -> None:
         """Its request has been taken. The mark is a stamp, so it counts for nothing after another recovery."""
@@ -199,6 +219,18 @@ class Doubt:
                 self.returned_at, self._given_up = None, ()
             for name in self.missing:
                 self._context.send(name, PreVote(self._context.cell, 0, founding=True))
+            if len(lapsed := self._lapsed()) == 1 and self._given_up in ((), lapsed):  # two could serve by themselves
+                self._do_without(lapsed, now)
+
+    def _lapsed(self) -> tuple[str, ...]:
+        """The missing that only this doubt counts on, if all that they hold has expired and no wait keeps any of it."""
+        context, primary, record = self._context, self._primary, self._primary.membership.record
+        if self.left_s or not primary.notice.settled:
+            return ()
+        others = holders(context.candidates, [replace(record, unmerged=())], context.former(), context.in_fleet)
+        lapsed = tuple(name for name in self.missing if name not in (*others, *record.site))
+        asked = (wait for wait in waits.standing(self._table.waits) if wait.session not in (b"", waits.LATEST_NOTICE))
+        return lapsed if lapsed and all(map(self._matched, asked)) else ()
 
     def witnessed(self, name: str, witness: Witness, now: float, inherited: bool) -> None:
         """No claim has heard a missing server, so the census that merges it asks its former candidates too."""
@@ -217,15 +249,20 @@ class Doubt:
     def give_up(self, now: float) -> None:
         """An operator's word that the missing are gone. This epoch has leapt past theirs, so a census will do."""
         if not self._ending:
-            self._heard_at, self.returned_at, self._given_up = now, self.returned_at or now, self.missing
-            self._primary.census.without |= set(self.missing)
+            self._do_without(self.missing, now)
+
+    def _do_without(self, names: tuple[str, ...], now: float) -> None:
+        self._given_up = names
+        self._primary.census.without |= set(names)
+        if names == self.missing:  # or the census begins when one of the rest answers
+            self._heard_at, self.returned_at = now, self.returned_at or now
 
     def _end(self) -> None:
         for name in self._given_up:
             self.met(name, None, None)
         why = "was given up" if self._given_up else "has answered"
         self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} {why}")
-        self.missing, self._waiting = (), {}
+        self.missing, self._waiting, self._given_up = (), {}, ()
         self.drop_short()
         self.void_waits()
 

@@ -18,6 +18,7 @@ class NoticeRank:
 
     def __init__(self, table: Table, membership: Membership, doubt: Doubt) -> None:
         self.latest = self._inherited = membership.record.notice
+        self.settled = False  # no missing server can have a later notice
         self._table = table
         self._membership = membership
         self._doubt = doubt
@@ -34,6 +35,7 @@ class NoticeRank:
     def saved(self, rank: Rank) -> None:
         """That is the latest on the cell's disks. Call this at every tick in which the cell is served."""
         self.latest = max(self.latest, rank) if self._doubt.missing else rank
+        self.settled = not self.doubts(rank)
         if self._doubt.missing:  # the missing server's may be current, so it must not expire
             table = self._table
             wait = Wait(waits.LATEST_NOTICE, owner(OPERATOR), 0, None, table.line)

@@ -63,7 +63,7 @@ class Replica:
     def awaited(self) -> list[str]:
         """The servers without whose answers the cell cannot be served, change its record or end its doubt."""
         if isinstance(self.role, Primary):
-            return self.role.census.awaited or list(self.role.doubt.missing) or self.role.outsiders.awaited
+            return self.role.doubt.awaited or self.role.outsiders.awaited
         return self.election.awaited if self.election else []
 
     def current(self, now: float) -> bool:

@@ -566,10 +566,11 @@ class SessionManager:
         session = self._composer.owned(connection.phone, resume.session)
         if gone_there and session is not None and (session.left or not session.moves):
             session = None
+        owed = session is None and not (anew or gone_there) and self._doubt.owes_admission(connection.phone, resume)
         if session is not None and session.left:
             self._keep(resume, session, now)
             self._follow(Migration(connection, resume, anew=anew), self.migrations.cell, session.left, now)
-        elif not self._doubt.allows(connection.phone, resume, session):
+        elif owed or not self._doubt.allows(connection.phone, resume, session):
             self._hold(connection, resume, now)
         elif not gone_there and self._outsiders.hold_up(connection.phone, resume, session):
             self._refuse(connection, resume.ticket, doubted(connection.phone, now), now)

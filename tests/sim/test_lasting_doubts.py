@@ -1,0 +1,131 @@
+"""What a doubt still keeps once the cell has been served for the whole retention, and when it ends by itself."""
+
+import pytest
+from msgspec.structs import replace
+from sim.test_differing import resume
+from sim.test_holders import keeps_asking
+from sim.test_notices import CLOSED, OPEN, publish
+from sim.test_notices_in_doubt import told
+from sim.test_scripted_histories import RETENTION_S
+from sim.test_vouching import Doubted
+from simulated import LONG, Probe, flowing, running
+
+from draftcell.protocol import phone as wire
+
+NO_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="doubt-of-a-server-that-is-gone.md")
+
+
+def remove(sim, name):
+    """Returns what puts its entry back."""
+    fleet = sim.fleet
+    sim.reload(replace(fleet, servers=tuple(each for each in fleet.servers if each.name != name)))
+    return lambda: sim.reload(fleet)
+
+
+def in_doubt_of_a_removed_server():
+    sim = running(2, servers=5, retention_s=RETENTION_S, for_s=3)
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: sim.serving() and sim.record(0).unmerged, 5, "a doubt")
+    remove(sim, "s4")
+    return sim
+
+
+def recovers_without(sim, name):
+    sim.faults.inject("kill", sim.machines[name])
+    sim.faults.inject("power_cut")()
+    return flowing(sim, 5) and sim.record(0).unmerged == (name,)
+
+
+def test_a_removed_server_is_doubted_for_the_retention_and_does_not_stop_a_later_recovery():
+    sim = in_doubt_of_a_removed_server()
+    sim.run_for(RETENTION_S - 1)
+    epoch = sim.record(0).epoch
+    assert sim.record(0).unmerged
+    sim.run_for(5)
+    assert not sim.record(0).unmerged and sim.record(0).epoch == epoch
+    assert recovers_without(sim, "s3")
+
+
+def test_a_candidate_that_has_died_since_is_awaited_and_an_operator_can_give_up_both():
+    sim = in_doubt_of_a_removed_server()
+    sim.run_for(3)
+    sim.faults.inject("kill", sim.machines["s3"])
+    sim.run_for(RETENTION_S + 5)
+    assert flowing(sim) and sim.primary().status(0).awaited == ["s3", "s4"]
+    sim.faults.go_on_without("s3", "s4")
+    sim.run_for(3)
+    assert flowing(sim) and not sim.record(0).unmerged
+
+
+@pytest.mark.parametrize("published", [True, pytest.param(False, marks=NO_NOTICE)])
+def test_nor_does_a_server_that_is_no_candidate_and_missed_the_founding(published):
+    sim = running(1, servers=9, retention_s=RETENTION_S, for_s=0)
+    starts = [sim.faults.inject("wipe", machine) for machine in sim.machines.values()]
+    sim.faults.inject("lose_record")
+    for start in starts[:8]:
+        start()
+    sim.run_until(lambda: sim.record(0) and sim.record(0).unmerged == ("s8",) and sim.serving(), 10, "a doubt")
+    if published:
+        publish(sim, OPEN)
+    sim.run_for(RETENTION_S + 5)
+    assert recovers_without(sim, "s7")
+
+
+@pytest.mark.parametrize("blank", [False, True])
+def test_a_waiting_rider_gets_her_text_from_a_removed_server_that_is_put_back(blank):
+    history = Doubted().lose(blank)
+    publish(history.sim, OPEN)
+    put_back = remove(history.sim, "s3")
+    history.keeps_waiting(2 * RETENTION_S)
+    put_back()
+    history.ends_by_itself()
+
+
+def test_a_removed_server_that_may_have_the_latest_notice_is_doubted_until_another_is_published():
+    sim = (history := Doubted()).sim
+    publish(sim, CLOSED)
+    history.power_cut(folders={})
+    remove(sim, "s3")
+    sim.run_for(2 * RETENTION_S)
+    assert told(sim) is None
+    publish(sim, OPEN)
+    sim.run_until(lambda: not sim.record(0).unmerged, 3, "the doubt to end")
+
+
+def admitted_by_the_missing_server(cells=1):
+    history = Doubted(cells)
+    folders = history.backups()
+    (probe := Probe(history.sim)).ask(LONG)
+    probe.link.close()
+    history.sim.run_for(0.5)
+    history.power_cut(folders=folders)
+    return history
+
+
+def waits_out_the_retention(sim, **place):
+    for _ in range(RETENTION_S + 5):
+        probe = resume(sim, [], **place)
+        assert not keeps_asking(sim, probe, 1) and not probe.all(wire.Admit)
+        probe.link.close()
+
+
+@pytest.mark.parametrize("removed", [False, True])
+def test_an_admitted_reply_with_no_tokens_waits_for_as_long_as_its_phone_asks(removed):
+    history = admitted_by_the_missing_server()
+    put_back = remove(history.sim, "s3") if removed else bool
+    waits_out_the_retention(history.sim)
+    put_back()
+    history.start("s3")
+    assert not keeps_asking(history.sim, probe := resume(history.sim, []), 4) and probe.tokens()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-reply-unknown-after-a-long-doubt.md")
+def test_so_does_one_whose_rider_has_moved():
+    waits_out_the_retention(admitted_by_the_missing_server(cells=2).sim, cell=1, from_cell=0)
+
+
+def test_the_same_request_in_full_is_served_after_the_retention():
+    history = admitted_by_the_missing_server()
+    waits_out_the_retention(history.sim)
+    assert history.request(0) == "served"
