@@ -51,6 +51,7 @@ At 98c37617, none failed of 130 of `first` from 67000000 or 250 of `sited` from 
 | 82000124 `notices` | A wait of 2.08 s | A hub with a full disk handed over its cells and went on checking their replies. Half a second later the new primary took two of those from it, and prefilled one anew at about 220 tokens a second. Why they were taken was not traced. |
 | 82000005 `sited` | A resume 12.3 s late | The site's disk was killed for good, and the cell was recovered in doubt. That fleet has no caches, and refused nobody. |
 | 60002026 `hub` | No phone of one cell got a token | Not traced again |
+| 91000157 `notices` | Not home in 30 s | Not traced. It was the only failure among 35 other fleets with caches. |
 | 77001315 `third`, 77001165 `notices`, 77000466 `hub` | Nothing | Not traced, so they may pass only because their runs have shifted |
 
 ## The sweeps of 0.5.0 in all

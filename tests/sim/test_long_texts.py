@@ -147,3 +147,11 @@ def test_an_empty_cells_rider_goes_ahead_of_a_busy_cells_line(monkeypatch):
     sim = two_cells([busy, {"cell": 1, "count": 1, "join_s": 6}], (4000, 8000, 8000), False, 0, monkeypatch)
     sim.run_to(6)
     assert events(sim, "refuse") and 6 in flowing(sim)
+
+
+def test_hopes_at_two_workers_leave_the_heirs_own_riders_their_part(monkeypatch):
+    monkeypatch.setattr("draftcell.engine.prefill.claims.Claims.first_hope", lambda *_: 6500)
+    riders = [{"cell": cell, "count": 1, "join_s": at_s, "reply_tokens": 500} for at_s in (3, 5) for cell in (0, 1)]
+    sim = two_cells(riders, (8000, 8000, 8000), False, 2, monkeypatch)
+    sim.run_to(8)
+    assert flowing(sim) == {0, 1, 2, 3}

@@ -43,7 +43,6 @@ class CacheBudget:
         self.may_grow = NO_LIMIT  # a reply with more tokens than this still to come gets only the turns that are due
         self._claims = Claims()
         self._cache = cache
-        self._most_unowed = int((NEW_PART - OWN_PART) * cache.whole)  # that is kept for texts which may never come
         self.key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
         self._expected: dict[str, tuple[int, float]] = {}  # by phone: the most tokens of its text, and until when
         self._awaited = 0  # the room that is kept for those
@@ -143,11 +142,16 @@ class CacheBudget:
         self._line = {key: each for key, each in self._line.items() if each.until > now}
         self._claims.expire(now)
         self._expected = {phone: each for phone, each in self._expected.items() if each[1] > now}
-        self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed // self.workers)
+        self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed)
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self.key_tokens) for text in kept))
         self.free = max(int(WARM_PART * self._cache.limit) - self.peak - warm, 0)
+
+    @property
+    def _most_unowed(self) -> int:
+        """That is kept for texts which may never come."""
+        return int((NEW_PART - OWN_PART) * self._cache.whole) // self.workers
 
     def _claimed(self, now: float) -> int:
         """Room for a refused text is not owed. An empty cache keeps none, or two would wait for each other."""
