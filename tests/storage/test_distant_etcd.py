@@ -29,6 +29,7 @@ async def test_a_cell_is_served_in_time_after_a_power_cut_if_etcd_is_as_far_away
         with closing(writer), suppress(OSError):
             while data := await reader.read(65536):
                 asyncio.get_running_loop().call_later(round_trip_s / 2, writer.write, data)
+            await asyncio.sleep(round_trip_s / 2 + 0.001)  # the end of a stream never overtakes its bytes
 
     async def relay(reader, writer):
         await asyncio.sleep(round_trip_s)  # TCP's handshake
