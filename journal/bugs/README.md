@@ -9,6 +9,8 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [An admitted reply with no tokens becomes unknown while its phone is asking](admitted-reply-unknown-after-a-long-doubt.md) | partly fixed | a tester of moves, once |
+| [A server that is gone keeps a cell in doubt, and stops its next recovery](doubt-of-a-server-that-is-gone.md) | partly fixed | a tester of the core |
 | [A reply that is converted from 0.4.0 can expire a second early](converted-reply-expires-early.md) | open | the model of saved state, in seed 8906. 62173ff9 fails it too. |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
 | [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | partly fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
@@ -60,6 +62,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
+| [Long prompts that two cells kept refusing shut the cells of their heir](hopes-shut-an-heirs-workers.md) | fixed | a tester of the fixes to claims |
 | [A new `apply` locked the old release out of its settings](apply-before-the-upgrade.md) | fixed | a tester of the operator's tools |
 | [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
 | [A crash between an upgrade's install and its restart ended every failover](crash-between-install-and-restart.md) | fixed | a tester of the operator's tools |
