@@ -7,6 +7,7 @@ from sim.test_holders import keeps_asking
 from sim.test_notices import CLOSED, OPEN, publish
 from sim.test_notices_in_doubt import told
 from sim.test_scripted_histories import RETENTION_S
+from sim.test_site_disk import cut, sited
 from sim.test_vouching import Doubted
 from simulated import LONG, Probe, flowing, running
 
@@ -129,3 +130,24 @@ def test_the_same_request_in_full_is_served_after_the_retention():
     history = admitted_by_the_missing_server()
     waits_out_the_retention(history.sim)
     assert history.request(0) == "served"
+
+
+def test_only_an_operator_gives_up_a_candidate():
+    sim = running(2, servers=5, retention_s=RETENTION_S, for_s=3)
+    assert recovers_without(sim, "s4")
+    sim.run_for(RETENTION_S + 5)
+    assert sim.record(0).unmerged == ("s4",)
+
+
+def test_or_two_servers_that_could_serve_by_themselves():
+    sim = sited(2, retention_s=RETENTION_S)
+    heal = cut(sim)
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: sim.serving(), 10, "the site to serve")
+    for name in "s3", "s4":
+        sim.faults.inject("kill", sim.machines[name])
+        remove(sim, name)
+    heal()
+    publish(sim, OPEN)
+    sim.run_for(RETENTION_S + 10)
+    assert {"s3", "s4"} <= set(sim.record(0).unmerged)
