@@ -2,6 +2,7 @@
 
 import pytest
 from sim.test_doubt import reaches_the_mark
+from sim.test_site_disk import DISK, sited
 from simulated import LONG, Probe, doubts, flowing, running
 
 from draftcell.lab.sim.records import RecordClient
@@ -91,3 +92,16 @@ def test_the_other_takes_over_with_no_doubt():
     start()
     sim.run_for(4)
     assert len(flowing(sim, 0.9)) == 2 and not sim.record(0).unmerged
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
+def test_one_that_returns_stands_in_for_a_site_disk_too():
+    sim = sited(2, servers=3)
+    start, _ = (sim.faults.inject("kill", sim.machines[name]) for name in ("s1", "s2"))
+    sim.run_for(4)
+    sim.store.stop()
+    start()
+    if len(flowing(sim, 8)) != 2:
+        pytest.fail("the cell stopped before its disk did")
+    sim.faults.inject("kill", sim.machines[DISK])
+    assert len(flowing(sim, 4)) == 2
