@@ -36,5 +36,5 @@ So is the test in `tests/storage/test_distant_etcd.py`, in which three real serv
 
 ## A second reading
 
-Only part of this is impossible. In any design a standby learns of the silence half a round trip late, and must then save a token on another station, which takes a whole one. So no design keeps 5 s beyond a round trip of 3.3 s.
+Only part of this is impossible. News of the silence must reach another station, and a token must come back. So no design keeps 5 s beyond a round trip of 5 s, or 3.3 s if one server must hear that the other has saved the token.
 From 0.9 s up to there, the cause is that this design confirms, claims, merges and saves in turn. One conditional write could do several of those, but that is another protocol of replication. It was not tried, and neither was the shorter start with a distant etcd.

@@ -1,6 +1,6 @@
 # A cell stops if its only listed standby fails while the store is down
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the network, at 8abbf692
 
@@ -31,6 +31,8 @@ The model needed no change, as each of its takeovers merges two copies. The simu
 
 A primary's SIGTERM with etcd down still stops the cell, since every handover is a swap. So does the loss of the only standby before another has caught up: it may be alive, with the store, and taking over.
 
+A cell with a site disk makes no such agreement, so it still stops. A reviewer showed that, and no fix was tried.
+
 ## The tests
 
-`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to.
+`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to. The one with a site disk is expected to fail.
