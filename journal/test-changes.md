@@ -326,3 +326,53 @@ Two more came later. `test_full_heirs.py` wanted waits under 1.4 s in one span o
 
 `test_compare_sets_each_run_beside_the_ceiling` wanted drafting to beat the plain verifier in a real run of 3 s. In three runs each on free cores, it does so by 3 to 5%, both at 8abbf692 and at bee689b6. It failed twice on shared cores.
 It now wants drafts in one run and none in the other, and times nothing.
+
+## From 62173ff9
+
+A reviewer who wrote none of them read every change to an existing test, judge, stand-in or promise. No packaged scenario changed.
+
+### Weaker, or untested
+
+| Change | What it hid | Now |
+| --- | --- | --- |
+| e3e3375a made the test of a hub's heirs pass, with calls of 20 and 30 µs where they had been 80. | At 40, 50 and 60 µs, riders resume after 5.7, 5.6 and 7.2 s. The case of 20 µs passes without the fix. The old test does fail even with one rider a cell. | Expected failures, and [partly fixed](bugs/late-waits-after-a-hubs-crash.md) |
+| ce7fe4dc excused the notices that a storm held up. | A planted call that hung for good after the storm passed. | d123d211 catches it, as `test_notice_count.py` shows. One that is only slow can still use up the storm's time. |
+| The tests of trains pass because a cell now admits 850. | `hub-lost`, `full-heirs` and `fleet-faults` meet their faults with fewer riders, and `hub` seats 6,800 of 8,000. | Still so, and [recorded](bugs/train-into-a-full-cell.md) |
+| The mutant `wait-before-fetch` takes out two rules together. | The tests of moves passed without the first. | It has its own test. |
+| The watch counts a reserve that a lone standby agreed to. | Nothing, but that fix's tests passed without either of its two guards. | Each fails a script, and the watch catches an ack that skips without agreement. It trusts the standby's memory of that. |
+| A doubt can end by itself (de600b78). | Its tests passed if it gave up a candidate, or two servers. | Each fails a new test. |
+
+The model supposes that some cell remembers every arrival, and that a wait reaches the other cell at once. The product does neither, so the model cannot find those two known issues.
+
+### Promises
+
+| Change | Verdict |
+| --- | --- |
+| An unknown session's error may wait for a silent server. | Weaker, on purpose. It was said to last a retention, but lasted four in a script. The page now says that it has no end. |
+| A server that has caught up stands in for a lone standby. | Untrue with a site disk. The page says so, and that is an expected failure. |
+| Erased text goes within about a minute. | Untrue since 37a2a7cb for a file that cannot be read. It is a known issue. |
+| Admission allows for the loss of two thirds of the CPU. | Shown for short stops in the simulator, and on a quiet host. Real runs on a busy one were late. |
+
+### What was said to be impossible
+
+| Bug | Verdict, by reasoning |
+| --- | --- |
+| [A replaced notice](bugs/replaced-notice-in-doubt.md) | Refuted. b0dad2e5 holds it back, and newcomers may be refused. |
+| [A reply that expires across a cut](bugs/expired-while-asking.md) | Refuted, unless nothing reaches the cell. A third server could carry the wait. |
+| [An erasure after a power cut](bugs/erasure-takes-later-replies.md) | The messages do differ, since a running phone says how long it waited. Not trusting that is a choice. |
+| [Far stations](bugs/failover-among-far-stations.md) | The bound is 5 s, and not 3.3 s. Two standbys could each save a token and tell the phone. |
+| [No cache after a doubt](bugs/no-cache-after-a-doubt.md) | True only of today's messages. A signed admission could prove a session and its size. |
+| [What only grows](bugs/what-only-grows.md) | It holds for bytes. Nothing forces the work on closed lines in every second. |
+
+The first four were reworded. The arguments stand for a restored site, two primaries, a primary lost before its standbys' first reading, a restarted app, a move across a cut, a copy with no trace and a large train.
+Those for weak phones and for a drain hold only beyond the cases that their tests show.
+
+### As strict, or stricter
+
+The rest follow a new rule, add cases, or drop an excuse. The lone standby's old test passes unchanged, and the heir's refusals (71bf5872) pass on three more seeds.
+A trial vouch is owed nothing, but neither was the ask that it stands for. The relay to a distant etcd (b770f263) now delays a stream's end as it does its bytes, under the same limit.
+
+The last section's repairs (90f18140, 5b16b944) only narrow excuses. With each of the three in the checker and the simulator's judge undone, its own test fails. The model's was only read.
+
+These fixes were each taken out, and a new test failed each time: the wait for a forgotten server, the text that lost a merge, a called-off move's rank and its two moves, the report of an arrival, waits through the store,
+a spoilt disk's notice, a request's wording, an old request's hash, a lone standby's takeover, a rival edition's denials, unreadable files in an erasure, and a gateway's key.
