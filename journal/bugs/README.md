@@ -62,6 +62,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
+| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | partly fixed | a tester of the network |
 | [Long prompts that two cells kept refusing shut the cells of their heir](hopes-shut-an-heirs-workers.md) | fixed | a tester of the fixes to claims |
 | [A new `apply` locked the old release out of its settings](apply-before-the-upgrade.md) | fixed | a tester of the operator's tools |
 | [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
@@ -84,7 +85,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A returning home never heard of a rival edition's revocation](unheard-rival-edition.md) | fixed | a tester of access and the operator's tools |
 | [Any erasure deleted the files that a disk could not read](erasure-takes-unread-files.md) | fixed | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
 | [A change of model in a busy fleet passed the 2 s](late-waits-in-a-change-of-model.md) | fixed | judging the waits of a test that had counted only refusals, in the simulator |
-| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | fixed | a tester of the network |
 | [Servers that keep restarting keep a former candidate for too long](restarts-keep-a-former-candidate.md) | fixed | the simulator, once its folders had a list of candidates as real ones do |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | fixed | the tester of the clients |
 | [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | fixed | the second tester of the operator's tools |
