@@ -26,3 +26,7 @@ A needless handshake after each such silence, and one more copy of the file in m
 ## The tests
 
 `tests/client/test_download.py`, and the last three in `clients/js/test/station.test.js`.
+
+## What its tester found
+
+JavaScript counted each try that a silence began towards its back-off, so after eight stalls it gave up at the first reset. Only failures count now. The last test of `station.test.js` shows it.

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import test from "node:test";
+import { download } from "../src/chat/download.js";
 import { connect } from "../src/chat/index.js";
 import { Station } from "../src/chat/station.js";
 import { decode, encode } from "../src/wire.js";
@@ -226,4 +227,16 @@ test("a request whose saved reply is at another cell is resumed from there", { t
   const sent = new Promise((resolve) => (faults.heard = (type) => ["Ask", "Resume"].includes(type) && resolve(type)));
   client.chat(chat);
   assert.equal(await sent, "Resume");
+});
+
+test("silences do not use up a download's retries", async (t) => {
+  const [[hash], servers, resets] = [filesOf("usual")["text.json"], [..."abcdefgh"].map((name) => `ws://${name}`), []];
+  t.mock.method(globalThis, "fetch", async (url) => {
+    if (resets.length === servers.length) return serve(url);
+    const answer = new Promise((_, reject) => resets.push(reject));
+    if (resets.length === servers.length) for (const reset of resets) reset(new TypeError("reset"));
+    return answer;
+  });
+  const options = { signal: new AbortController().signal, patienceMs: 30_000, quietMs: 1 };
+  assert.equal(Buffer.from(await download("text.json", hash, servers, options)).toString(), published.get(hash));
 });

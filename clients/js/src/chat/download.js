@@ -29,7 +29,7 @@ async function get(server, hash, signal, heard) {
  */
 export async function download(name, hash, servers, { signal, patienceMs, quietMs }) {
   const running = new Map();
-  let [heardAt, most, mostAt, tries, retryAt] = [-Infinity, 0, -Infinity, 0, 0];
+  let [heardAt, most, mostAt, failures, retryAt] = [-Infinity, 0, -Infinity, 0, 0];
   let file, until, wake;
   let cause = new Error("no server answered");
 
@@ -44,7 +44,9 @@ export async function download(name, hash, servers, { signal, patienceMs, quietM
       file = await get(server, hash, stopper.signal, heard);
     } catch (error) {
       if (!stopper.signal.aborted) {
-        [cause, most, retryAt] = [error, 0, performance.now() + RETRY_MS * 2 ** (tries - 1)];
+        [cause, most] = [error, 0];
+        // Tries that break together count as one.
+        if (performance.now() >= retryAt) retryAt = performance.now() + RETRY_MS * 2 ** failures++;
         until ??= performance.now() + patienceMs;
       }
     }
@@ -58,7 +60,7 @@ export async function download(name, hash, servers, { signal, patienceMs, quietM
         throw new PhoneError("unavailable", `${name} could not be fetched: ${cause.message}`, { cause });
       const [now, free] = [performance.now(), servers.filter((server) => !running.has(server))];
       if (free.length > 0 && now >= retryAt && (running.size === 0 || now >= heardAt + quietMs)) {
-        [heardAt, tries, servers] = [now, tries + 1, [...servers.filter((server) => server !== free[0]), free[0]]];
+        [heardAt, servers] = [now, [...servers.filter((server) => server !== free[0]), free[0]]];
         attempt(free[0], new AbortController());
       }
       let timer;
