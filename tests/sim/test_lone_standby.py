@@ -1,6 +1,7 @@
 """A fleet of three has lost one standby, so its record lists only the other."""
 
 import pytest
+from msgspec.structs import replace
 from sim.test_doubt import reaches_the_mark
 from sim.test_site_disk import DISK, sited
 from simulated import LONG, Probe, doubts, flowing, running
@@ -105,3 +106,37 @@ def test_one_that_returns_stands_in_for_a_site_disk_too():
         pytest.fail("the cell stopped before its disk did")
     sim.faults.inject("kill", sim.machines[DISK])
     assert len(flowing(sim, 4)) == 2
+
+
+def test_what_a_process_has_agreed_outlasts_its_cells_absence_from_the_fleet_file():
+    sim = running(2, {"cell": 1, "count": 1}, servers=3)
+    start = sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(3)
+    record, node = sim.record(0), sim.machines["s2"].node
+    sim.store.swap_late = lambda *swap: None
+    sim.store.stop()
+    start()
+    sim.run_for(8)
+    before = node.cells[0].context
+    node.reload(replace(sim.fleet, cells=sim.fleet.cells[1:]))
+    node.reload(sim.fleet)
+    assert (after := node.cells[0].context) is not before and after.barred is before.barred
+    assert after.cover.reserve(record).name == "s1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
+def test_a_stand_in_that_has_died_again_blocks_no_takeover():
+    sim = running(2, servers=4)
+    starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s1", "s3")]
+    sim.run_for(3)
+    sim.store.swap_late = lambda *swap: None
+    mend = sim.store.stop()
+    starts[0]()
+    sim.run_for(8)
+    sim.faults.inject("kill", sim.machines["s1"])
+    starts[1]()
+    sim.run_for(10)
+    sim.faults.inject("kill", sim.machines["s0"])
+    mend()
+    sim.run_for(5)
+    assert len(flowing(sim)) == 2

@@ -48,10 +48,9 @@ from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
 from draftcell.protocol.workers import ONE, Workers
-from draftcell.replication.context import Context, logger
+from draftcell.replication.context import Context, Lasting, logger
 from draftcell.replication.copies import Copies
 from draftcell.replication.standby import Standby
-from draftcell.replication.stored_record import StoredRecord
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owners
 from draftcell.sessions.session import Session
@@ -91,7 +90,7 @@ class Node:
         self.erasures = KeptErasures(erasure_file)
         self.records = ErasureStore(self.erasures, records, clock, start)
         self._former = former or FormerCandidates()
-        self._stored: dict[int, StoredRecord] = {}  # kept while a cell is out of the fleet file, which is no break
+        self._earlier: dict[int, Lasting] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = Copies(disk, clock, fleet.retention_s, self.erasures)
         self.erasures.listeners.append(self._erase)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
@@ -311,7 +310,7 @@ class Node:
             emptied=lambda: self._emptied,
             yields=partial(self._yields, settings.id),
         )
-        context.stored = self._stored.setdefault(settings.id, context.stored)
+        context.follow(self._earlier.setdefault(settings.id, context.lasting))
         cell: Cell = Cell(settings, context, self.resources, self.cells)
         self.cells[settings.id], cell.has_siblings = cell, self._has_siblings(settings)
         return cell

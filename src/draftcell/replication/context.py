@@ -16,6 +16,8 @@ from draftcell.sessions.waits import Sought
 
 logger = logging.getLogger("draftcell")
 
+Lasting = tuple[StoredRecord, Cover, dict[Member, int]]
+
 
 @dataclass
 class Context:
@@ -51,6 +53,14 @@ class Context:
 
     def __post_init__(self) -> None:
         self.stored = StoredRecord(self.cell, self.records, self.clock)
+
+    @property
+    def lasting(self) -> Lasting:
+        """What this process has learnt and promised, which binds it for as long as a record can list it."""
+        return self.stored, self.cover, self.barred
+
+    def follow(self, lasting: Lasting) -> None:
+        self.stored, self.cover, self.barred = lasting
 
     @property
     def gone(self) -> frozenset[str] | None:
