@@ -28,3 +28,8 @@ A cell with no copy has nothing to mark, so it [has no trace of the reply](copy-
 ## The test
 
 `test_a_take_that_was_never_confirmed_does_not_come_back_as_the_whole_reply` and the next in `tests/sim/test_trails.py`, and the model's mutant `untaken-unsaved`.
+
+## What its tester found
+
+A cell in doubt called the move untaken on the phone's vouch, but set no fence, since its copy was not cleared. When the missing server returned, 130 of 150 shown tokens changed. A vouch now allows the fence too, at no further cost.
+`test_a_cell_in_doubt_fences_a_move_that_it_calls_untaken_on_the_phones_word` shows it.

@@ -11,7 +11,7 @@ from draftcell.cell.departures import Departures
 from draftcell.engine.seating.migration import Migration
 from draftcell.engine.seating.trail import Fate, fate
 from draftcell.protocol import phone as wire
-from draftcell.protocol.peer import Fetch
+from draftcell.protocol.peer import Departure, Fetch
 
 
 def visit(sim, cell, shown, from_cell):
@@ -279,3 +279,16 @@ def test_such_a_take_in_a_cell_with_no_trace_of_the_reply_cannot_replace_it():
     sim.run_for(1)
     assert isinstance(resume(Probe(sim), leave(sim, again), from_cell=4).wait_for(wire.Error | wire.Admit), wire.Error)
     assert held(sim, 0) == shown
+
+
+@pytest.mark.parametrize("vouches", [True, False])
+def test_a_cell_in_doubt_fences_a_move_that_it_calls_untaken_on_the_phones_word(monkeypatch, vouches):
+    sim = fleet()
+    shown = moved(sim)[1]
+    node = sim.primary(0).node
+    cell, copy = node.cells[0], node.copies[0].table.get(SESSION)
+    monkeypatch.setattr(doubt := cell.service.primary.doubt, "missing", ("s1",))
+    back, moves = Departure(0, 0, 1, len(shown), (0, 0), 7, copy.moves), copy.moves
+    fetch = Fetch(0, SESSION, 4, "probe", 8, len(shown), after=back, vouch=doubt.name * vouches)
+    answer = Departures(cell.context, node.resources, bool)._decide(cell.service, fetch, cell.context.clock.time())
+    assert answer.untaken == vouches == (node.copies[0].table.get(SESSION).moves > moves + 2)

@@ -74,7 +74,7 @@ class Departures:
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
-            if answer.untaken and session and fetch.after and fence(primary, session, fetch.after):
+            if answer.untaken and session and fetch.after and fence(primary, session, fetch.after, fetch.vouch):
                 service.scheduler.touch(session)
         elif session is None:
             answer.doubted = term if notice and service.session_manager.board.unsure else None

@@ -53,12 +53,12 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure) -> Fate
     return Fate.EXPIRED if copy is None or copy.left else Fate.TAKEN
 
 
-def fence(primary: Primary, copy: Session, untaken: Departure) -> bool:
+def fence(primary: Primary, copy: Session, untaken: Departure, vouch: int = 0) -> bool:
     """This cell lets the reply go on elsewhere, since nobody took it. True if its copy must be saved again.
 
     An earlier primary may have taken it on its own disk alone. The departure here must win when that disk returns.
     """
-    if copy.left is None or not primary.doubt.whole(copy):
+    if copy.left is None or not (vouch == primary.doubt.name or primary.doubt.whole(copy)):
         return False
     copy.moves = max(copy.moves, untaken.moves) + 2  # the most that `Migrations.news` gives
     copy.rank = primary.next_rank(copy.rank)
