@@ -1,6 +1,6 @@
 # Admitted phones were left with no share after a change of primary
 
-State: partly fixed
+State: open
 
 Found by: [the last check of the promises](../promise-checks.md)
 
@@ -59,3 +59,8 @@ A primary that cannot reach its shaper at all still admits phones, and paces the
 Refusing them would let a dead control port close the cell, and that was not tried. `test_no_newcomer_is_admitted_without_a_share_while_the_shaper_is_cut_off` is expected to fail.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.
+
+## That fix was undone
+
+Its tester used a shaper that answers more slowly than shares change. Changes are not merged, so they queued without bound, and newcomers got neither a token nor a refusal: 5 were admitted in a minute, against 39. At 30 ms a message, first tokens took 10 s.
+That was worse than a share that is briefly missing, so a newcomer again waits a second at most, and both tests are expected to fail. Left to try: merge changes while one is unanswered, and then refuse newcomers whose share is late.

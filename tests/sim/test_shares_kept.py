@@ -130,6 +130,7 @@ def newcomer_has_a_share_when_admitted(sim):
     return "probe" in sim.stations[0].table.shares or not probe.all(wire.Admit)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
 def test_a_newcomer_waits_for_its_share_while_the_shaper_is_slow_to_hear_of_it():
     sim = running(1)
     sim.world.after(1.2, sim.faults.cut([("s0", "shaper0")]))

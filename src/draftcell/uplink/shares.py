@@ -84,10 +84,6 @@ class ShareTable:
         """Whether a shaper holds the phone to its share, so that this server need not."""
         return self.url is not None and not self.trouble and phone not in self._unbound
 
-    def answering(self, now: float) -> bool:
-        """However slowly."""
-        return not self.trouble and now - self.heard_at <= ANSWER_WITHIN_S
-
     def locate(self, phone: str, address: str) -> None:
         """The address is empty once the phone has no link."""
         if self.url is None or address == self._addresses.get(phone, ""):

@@ -28,7 +28,6 @@ class Start(NamedTuple):
     shaper_until: float  # after that, it starts although its share is not known to be in force
     least_excused_s: float | None  # of its wait, which is excused whole; None if the 2 s cover all of it
     served_at: float  # in a seat that its phone has left. Those who have waited since before then go first.
-    new: bool  # no server has admitted it
 
 
 class Starts:
@@ -72,8 +71,7 @@ class Starts:
         shaper_s = RESERVE_S / 2 if expected and resumes else ABSENT_S
         if self._planned and expected and (resumes or waited_s):
             shaper_s = -inf
-        new = not (expected or session.tokens or (seat.running and seat.session is session))
-        return Start(now - waited_s, now + shaper_s, excused_s, served_at, new)
+        return Start(now - waited_s, now + shaper_s, excused_s, served_at)
 
     def begin(self, seat: Seat, start: Start, now: float) -> None:
         if not self._start(seat, start, now) and seat.session is not None:
@@ -140,15 +138,8 @@ class Starts:
                     sign = Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), NO_DRAFT)
                     seat.connection.send(encode_ack(sign))
 
-    def _awaits_share(self, seat: Seat, start: Start, now: float) -> bool:
-        """A newcomer is owed nothing yet, so it waits for as long as the shaper answers at all."""
-        table = self._seats.table
-        if seat.share_serial <= table.applied:
-            return False
-        return now <= start.shaper_until or (start.new and table.answering(now))
-
     def _start(self, seat: Seat, start: Start, now: float) -> bool:
-        if self._awaits_share(seat, start, now):
+        if seat.share_serial > self._seats.table.applied and now <= start.shaper_until:
             return False
         begun = seat.session is not None and len(seat.session.tokens) > 0
         controller = self._scheduler.controller
