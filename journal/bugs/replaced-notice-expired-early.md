@@ -24,7 +24,8 @@ Such a phone, as of 0.5.0, renews no notice of another cell.
 
 ## What it cost
 
-One write a second for each replaced notice that is in use. A request that marks another cell's notice usually costs a round trip to that cell, and gets `unknown_notice` sooner if that cell is out of reach. Neither was timed.
+One write a second for each replaced notice that is in use. A request that marks another cell's notice usually costs a round trip to that cell. Neither was timed.
+At first such a request failed as soon as that cell was silent, as a tester showed. A copy of the last 30 s now stands in, as in 0.5.0.
 A turn that quotes a marked block has 38 bytes more, and another cell's notice is fetched once a second at most for those.
 
 ## The test

@@ -28,6 +28,7 @@ from draftcell.sessions.session import Session
 
 FRESH_PART = 1 / 3  # of the retention
 BROUGHT_S = 1.0  # for which another cell's notice is kept. That cell counts only a fetch as a use.
+FALLBACK_S = 30.0  # after that, for which it will do if that cell is silent
 AWAITED = "0" * 2 * SESSION_ID_BYTES  # a version that no phone has, and that is never posted
 
 
@@ -94,7 +95,8 @@ class Board:
     def find(self, version: str) -> Notice | None:
         """A request names it, so its retention begins again. The latest one's begins when it is replaced."""
         if (session := self._table.get(bytes.fromhex(version))) is None or session.head.phone != OPERATOR:
-            return self._brought[version][0] if version in self._brought else None
+            notice, until = self._brought.get(version, (None, 0.0))
+            return notice if self._now < until else None
         if session is not self._latest and session.touched != self._table.clock:
             self._scheduler.touch(session)
         return self.current if version == self.current.version else notices.read(session.head.request.prompt)
@@ -111,10 +113,14 @@ class Board:
 
     def brought(self, saved: str, beside: Iterable[bytes]) -> None:
         """Its request needs those others too, which were fetched first."""
-        for version in self._brought.keys() & {name.hex() for name in beside}:
-            self._brought[version] = self._brought[version][0], self._now + BROUGHT_S
+        self.make_do(beside)
         notice = notices.read(saved)
         self._brought[notice.version] = notice, self._now + BROUGHT_S
+
+    def make_do(self, names: Iterable[bytes]) -> None:
+        """With the copies that were fetched earlier, if there are any."""
+        for version in self._brought.keys() & {name.hex() for name in names}:
+            self._brought[version] = self._brought[version][0], self._now + BROUGHT_S
 
     def adopted(self, pieces: list[Piece]) -> None:
         self._stale |= any(piece.head is not None and piece.head.phone == OPERATOR for piece in pieces)
@@ -122,7 +128,7 @@ class Board:
     def tick(self, now: float) -> None:
         self._now = now
         if self._brought:
-            self._brought = {version: kept for version, kept in self._brought.items() if now < kept[1]}
+            self._brought = {version: kept for version, kept in self._brought.items() if now < kept[1] + FALLBACK_S}
         if self._stale or (self._latest and self._table.get(self._latest.id) is not self._latest):
             self._load()
         if self._latest is not None:

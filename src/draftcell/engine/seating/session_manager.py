@@ -187,6 +187,7 @@ class SessionManager:
         for migration in self.migrations.overdue(now):
             connection, resume = migration.connection, migration.resume
             if migration.ask:
+                self.board.make_do(migration.fetched)
                 self._ask(connection, migration.ask, now, fetched=migration.fetched)
             else:
                 self._doubt.hold(connection.phone, resume, now)
