@@ -59,3 +59,8 @@ A failover after that `retention_s` also ends a wait, since the new primary cann
 ## The tests
 
 `tests/sim/test_holders.py`. What is left is its two expected failures.
+
+## An edit that names the server again
+
+A tester applied the lost edit again while the forgotten server was off, and all 20 waiting riders got `unknown_session`. `Outsiders` takes each candidate for merged, though this one was added after the census.
+Time ran out, so `tests/sim/test_holders.py` has an expected failure. The record would have to say which candidates a census has heard.

@@ -31,3 +31,8 @@ Until the copy's last session expires, its earlier ones stay too, which is up to
 ## The tests
 
 `test_expired_text_leaves_the_files` and the next two in `tests/disk/test_full_disk.py`. The case with a live session is expected to fail.
+
+## A standby whose disk fills as it runs
+
+A tester of the fix saw such a server keep its whole expired copy for five retentions. By reading, `Standby.receive` ignores its primary's calls once the disk has stalled, but still counts as streaming, so it never asks what has expired.
+Ending its stream there is left to try. That case has no test yet.

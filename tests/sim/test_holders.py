@@ -215,6 +215,19 @@ def test_a_wait_for_a_forgotten_server_outlasts_a_failover_after_the_retention()
     assert not keeps_asking(sim, resume(sim, probe.tokens()[:1]), 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
+def test_a_wait_for_a_forgotten_server_outlasts_the_edit_that_makes_it_a_candidate_again():
+    sim, probe, restore = with_a_reply_at_a_passing_home()
+    sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    if keeps_asking(sim, again := resume(sim, probe.tokens()[:1]), 2):
+        pytest.fail("it never waited")
+    sim.reload(replace(sim.fleet, cells=(replace(sim.fleet.cells[0], home="s0"),)))
+    assert not keeps_asking(sim, again, 3)
+
+
 @pytest.mark.parametrize("lists_survive", [False, True])
 def test_a_former_candidate_leaves_the_record_with_its_text_however_often_the_servers_restart(lists_survive):
     sim = running(1, servers=9, retention_s=15)
