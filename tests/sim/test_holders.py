@@ -102,12 +102,17 @@ def test_wiped_candidates_do_not_trust_a_restored_record_to_name_it(dead):
     reaches_the_mark(sim, probe)
 
 
-def test_a_server_that_every_list_has_forgotten_offers_its_copy():
+def with_that_home_off_and_forgotten():
     sim, probe, restore = with_a_reply_at_a_passing_home()
     start = sim.faults.inject("kill", sim.machines["s0"])
     restore()
     sim.watch.forget_epochs([sim.machines["s0"]])
     sim.run_for(6)
+    return sim, probe, start
+
+
+def test_a_server_that_every_list_has_forgotten_offers_its_copy():
+    sim, probe, start = with_that_home_off_and_forgotten()
     start()
     sim.run_until(lambda: sim.serving() and stored(sim, LONG), 8, "the reply to be merged")
     reaches_the_mark(sim, probe)
@@ -153,11 +158,7 @@ def test_a_session_is_unknown_once_every_server_has_answered_or_any_copy_would_h
 
 
 def test_a_phone_that_goes_on_asking_keeps_a_forgotten_servers_text_past_the_retention():
-    sim, probe, restore = with_a_reply_at_a_passing_home()
-    start = sim.faults.inject("kill", sim.machines["s0"])
-    restore()
-    sim.watch.forget_epochs([sim.machines["s0"]])
-    sim.run_for(6)
+    sim, probe, start = with_that_home_off_and_forgotten()
     for _ in range(7):
         again = resume(sim, probe.tokens()[:1])
         assert not keeps_asking(sim, again, 5)
@@ -191,21 +192,13 @@ def test_a_resume_that_began_to_wait_for_a_dead_server_goes_on_waiting_after_the
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
 def test_a_resume_from_the_start_waits_for_a_forgotten_server_too():
-    sim, _, restore = with_a_reply_at_a_passing_home()
-    sim.faults.inject("kill", sim.machines["s0"])
-    restore()
-    sim.watch.forget_epochs([sim.machines["s0"]])
-    sim.run_for(6)
+    sim, _, _ = with_that_home_off_and_forgotten()
     assert not keeps_asking(sim, resume(sim, []), 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
 def test_a_wait_for_a_forgotten_server_outlasts_a_failover_after_the_retention():
-    sim, probe, restore = with_a_reply_at_a_passing_home()
-    sim.faults.inject("kill", sim.machines["s0"])
-    restore()
-    sim.watch.forget_epochs([sim.machines["s0"]])
-    sim.run_for(6)
+    sim, probe, _ = with_that_home_off_and_forgotten()
     for _ in range(7):
         if keeps_asking(sim, again := resume(sim, probe.tokens()[:1]), 5):
             pytest.fail("the wait ended before the failover")
@@ -217,11 +210,7 @@ def test_a_wait_for_a_forgotten_server_outlasts_a_failover_after_the_retention()
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
 def test_a_wait_for_a_forgotten_server_outlasts_the_edit_that_makes_it_a_candidate_again():
-    sim, probe, restore = with_a_reply_at_a_passing_home()
-    sim.faults.inject("kill", sim.machines["s0"])
-    restore()
-    sim.watch.forget_epochs([sim.machines["s0"]])
-    sim.run_for(6)
+    sim, probe, _ = with_that_home_off_and_forgotten()
     if keeps_asking(sim, again := resume(sim, probe.tokens()[:1]), 2):
         pytest.fail("it never waited")
     sim.reload(replace(sim.fleet, cells=(replace(sim.fleet.cells[0], home="s0"),)))
