@@ -55,7 +55,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
-| [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | partly fixed | [the last check of the promises](../promise-checks.md) |
+| [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | open | [the last check of the promises](../promise-checks.md) |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | merged | measuring what the fixes cost |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |

@@ -41,4 +41,4 @@ A cell with a site disk makes no such agreement, so it still stops. A reviewer s
 
 - **Two primaries.** A standby forgot what it had agreed if its cell was taken out of the fleet file and put back. It then took over alone, and 54 of 60 acknowledged tokens changed. The agreement now lasts as long as the process, as do the bars on lost claims, which had the same flaw. `test_what_a_process_has_agreed_outlasts_its_cells_absence_from_the_fleet_file` shows it.
 - **A stand-in is never withdrawn.** If it dies again, and then the primary does, the listed standby waits for one of them even once the store is back. 0.5.0 took over there. That is an expected failure. The fix was kept, since this takes two more crashes than the bug that it ends. Left to try: the primary withdraws the stand-in once the standby has confirmed every write.
-- **Some outages get no stand-in,** and stop the cell as before: if the listed standby has restarted, or the primary has tried a swap since the store went down, as for a notice. Those have no test yet.
+- **Some outages get no stand-in,** and stop the cell as before: if the listed standby has restarted, or the primary has tried a swap since the store went down, as for a notice. The first is an expected failure.

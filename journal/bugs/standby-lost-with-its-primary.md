@@ -42,3 +42,8 @@ None of these was measured, and no test shows one to be late.
 ## The test
 
 `tests/sim/test_two_losses.py`.
+
+## What its tester found
+
+One slow standby now sets its whole cell's pace. Without lending, and with a second standby that prefills 10 or 50 times slower, ten riders' first tokens took up to 13 or 89 s, where they had taken 2 s.
+They get no refusal, and `status` gives no cause. No promise breaks, but both should be mended. With tight caches and no lending, one run on real processes gave 21% fewer tokens.

@@ -140,3 +140,16 @@ def test_a_stand_in_that_has_died_again_blocks_no_takeover():
     mend()
     sim.run_for(5)
     assert len(flowing(sim)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
+def test_one_that_returns_stands_in_for_a_standby_that_has_restarted():
+    sim, start = without_s1()
+    sim.store.swap_late = lambda *swap: None
+    sim.store.stop()
+    sim.faults.inject("kill", sim.machines["s2"])()
+    start()
+    sim.run_for(10)
+    sim.faults.inject("kill", sim.machines["s2"])
+    sim.run_for(1)
+    assert len(flowing(sim)) == 2
