@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been fourteen checks, and [the fourteenth](#the-thirteenth-and-fourteenth-checks) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been sixteen checks, and [the sixteenth](#the-fifteenth-and-sixteenth-checks) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,27 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+
+## The fifteenth and sixteenth checks
+
+The fifteenth had only ten minutes, at 62173ff9. Through kills, pauses, moves and reloads, 1,294 replies in JavaScript and 2,257 at the gateway had no wrong text. It found that [a download waited for a silent server](bugs/download-waits-for-a-silent-server.md).
+
+The sixteenth ran eight storms on three or four servers with 30 to 40 phones, on two cores a fleet. The load ran 0.5 s late at worst. Its checker caught all six faults that were planted in a record.
+
+| Commit | Faults | Folders wiped, rolled back or damaged | Tokens | Moves | Erasures |
+| --- | --- | --- | --- | --- | --- |
+| 29f61332 | 68 | 27 | 691,686 | 3,294 | 83 |
+| 3375ae85 | 45 | 23 | 442,656 | 2,016 | 54 |
+| c1bfb747 | 58 | 22 | 501,572 | 2,237 | 73 |
+
+| Promise | At c1bfb747 |
+| --- | --- |
+| Exact, Saved and Once; erasure, expiry and revocation | Held in every record. A scripted case [had two primaries](bugs/only-listed-standby-fails-without-the-store.md) at 29f61332, and now passes. |
+| A cell rides out a standby's loss without the store, and a primary's with it | **Broke,** in two scripted cases of that file |
+| Asking again gives the same reply | **Broke.** Five requests got [`unknown_notice`](bugs/replaced-notice-expired-early.md) while their notice's cell was silent. |
+| Resume within 5 s | Held with the stand-in, outside doubt. **Broke** by up to 9 s with a plug-in, whose servers took 4 to 10 s to start. At an earlier commit, waits in doubt reached 20 s. Not each was traced. |
+| Fair | Held. In that doubt, four shares were missing for up to 1.3 s. |
+| Hubs, site disks, overload, changes of model, upgrades, the gateway and syncs | Not checked |
 
 ## The thirteenth and fourteenth checks
 

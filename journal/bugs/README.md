@@ -63,6 +63,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | partly fixed | a tester of the network |
+| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | partly fixed | a tester of the core |
 | [Long prompts that two cells kept refusing shut the cells of their heir](hopes-shut-an-heirs-workers.md) | fixed | a tester of the fixes to claims |
 | [A new `apply` locked the old release out of its settings](apply-before-the-upgrade.md) | fixed | a tester of the operator's tools |
 | [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
@@ -88,7 +89,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Servers that keep restarting keep a former candidate for too long](restarts-keep-a-former-candidate.md) | fixed | the simulator, once its folders had a list of candidates as real ones do |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | fixed | the tester of the clients |
 | [With etcd over its quota, `recover` stopped a cell that was being served](recover-on-a-store-over-its-quota.md) | fixed | the second tester of the operator's tools |
-| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | fixed | a tester of the core |
 | [A question that waited out a pause ended a reply that had never moved](stale-question-ended-a-reply.md) | fixed | a tester of [the fix to moves](copy-left-by-a-move.md) |
 | [`erase` leaves text in the memory of gateways and verifiers](erased-text-in-memory.md) | fixed | the authors of the Responses API and of the set of erasures |
 | [A long reply was admitted although no other server had room for it](no-room-for-a-long-reply.md) | fixed | a tester of failovers |

@@ -1,6 +1,6 @@
 # A replaced notice expired too soon after its last use
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the core, at 8abbf692
 
@@ -26,6 +26,7 @@ Such a phone, as of 0.5.0, renews no notice of another cell.
 
 One write a second for each replaced notice that is in use. A request that marks another cell's notice usually costs a round trip to that cell. Neither was timed.
 At first such a request failed as soon as that cell was silent, as a tester showed. A copy of the last 30 s now stands in, as in 0.5.0.
+After that the request still fails, even if its reply is saved, since a session's id needs the notice's text. That is an expected failure. Left to try: the clients resume a request whose session they know.
 A turn that quotes a marked block has 38 bytes more, and another cell's notice is fetched once a second at most for those.
 
 ## The test

@@ -29,3 +29,7 @@ The conversion now holds one old file and every session's id in memory. Its time
 ## The test
 
 `test_an_upgrade_can_serve_before_it_has_read_the_finished_replies` in `tests/ops/test_work_before_serving.py` is expected to fail.
+
+## The latest runs
+
+With 100,000 replies, riders resumed after 8.3 s on three cores that two other fleets shared, and after 4.8 s on six. That leaves no slack, so the bug stays open.

@@ -96,10 +96,14 @@ def test_a_replaced_notice_stays_while_a_chat_at_another_cell_quotes_it():
     assert answer(App(sim, "other"), [mark, "?"])
 
 
-def test_a_request_that_is_repeated_while_the_notices_cell_is_briefly_silent_gets_its_reply():
+NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-expired-early.md")
+
+
+@pytest.mark.parametrize("after_s", [2, pytest.param(35, marks=NO_COPY)])
+def test_a_request_that_is_repeated_while_the_notices_cell_is_silent_gets_its_reply(after_s):
     sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)))
     blocks = [f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x}?"]
     first = answer(app := App(sim), blocks)
-    sim.run_for(2)
+    sim.run_for(after_s)
     sim.faults.cut([("s0", "s1"), ("s1", "s0")])
     assert answer(app, blocks) == first == target(request_of([f"{CLOSED}?"]))
