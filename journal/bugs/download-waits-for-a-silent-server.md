@@ -29,4 +29,4 @@ A needless handshake after each such silence, and one more copy of the file in m
 
 ## What its tester found
 
-JavaScript counted each try that a silence began towards its back-off, so after eight stalls it gave up at the first reset. Only failures count now. The last test of `station.test.js` shows it.
+JavaScript counted each try that a silence began towards its back-off, so after eight stalls it gave up at the first reset. Only failures count now. The next tester found that one dead server's refusal still started the patience, so bytes beyond any earlier try's now renew that. The last two tests of `station.test.js` show both.

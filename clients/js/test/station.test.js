@@ -240,3 +240,23 @@ test("silences do not use up a download's retries", async (t) => {
   const options = { signal: new AbortController().signal, patienceMs: 30_000, quietMs: 1 };
   assert.equal(Buffer.from(await download("text.json", hash, servers, options)).toString(), published.get(hash));
 });
+
+test("a dead server does not use up the patience of a download that is going on", async (t) => {
+  const [[hash], pause, asked] = [filesOf("usual")["text.json"], (ms) => new Promise((on) => setTimeout(on, ms)), []];
+  t.mock.method(globalThis, "fetch", async (url) => {
+    asked.push(url.host);
+    if (url.host === "dead") throw new TypeError("refused");
+    if (asked.length > 1) return serve(url);
+    async function* slowly() {
+      while (!asked.includes("dead")) await pause(10);
+      await pause(3100);
+      yield new Uint8Array(9);
+      await pause(10);
+      throw new TypeError("reset");
+    }
+    return new Response(slowly());
+  });
+  const options = { signal: new AbortController().signal, patienceMs: 3000, quietMs: 1 };
+  const file = await download("text.json", hash, ["ws://a", "ws://dead"], options);
+  assert.equal(Buffer.from(file).toString(), published.get(hash));
+});

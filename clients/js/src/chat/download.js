@@ -31,11 +31,13 @@ export async function download(name, hash, servers, { signal, patienceMs, quietM
   const running = new Map();
   let [heardAt, most, mostAt, failures, retryAt] = [-Infinity, 0, -Infinity, 0, 0];
   let file, until, wake;
+  let furthest = 0;
   let cause = new Error("no server answered");
 
   async function attempt(server, stopper) {
     const heard = (length) => {
       heardAt = performance.now();
+      if (length > furthest) [furthest, failures, retryAt, until] = [length, 0, 0, undefined];
       if (length >= most) [most, mostAt] = [length, heardAt];
       else if (heardAt < mostAt + quietMs && running.size > 1) stopper.abort();
     };
