@@ -9,6 +9,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A session outlasted its retention amid changes of model](overdue-in-a-change-of-model.md) | open | `chaos`, in seed 93000148 |
 | [An admitted reply with no tokens becomes unknown while its phone is asking](admitted-reply-unknown-after-a-long-doubt.md) | partly fixed | a tester of moves, once |
 | [A server that is gone keeps a cell in doubt, and stops its next recovery](doubt-of-a-server-that-is-gone.md) | partly fixed | a tester of the core |
 | [A reply that is converted from 0.4.0 can expire a second early](converted-reply-expires-early.md) | open | the model of saved state, in seed 8906. 62173ff9 fails it too. |
@@ -64,9 +65,9 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | partly fixed | a tester of the network |
 | [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | partly fixed | a tester of the core |
+| [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | partly fixed | a tester of the core |
 | [Long prompts that two cells kept refusing shut the cells of their heir](hopes-shut-an-heirs-workers.md) | fixed | a tester of the fixes to claims |
 | [A new `apply` locked the old release out of its settings](apply-before-the-upgrade.md) | fixed | a tester of the operator's tools |
-| [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
 | [A crash between an upgrade's install and its restart ended every failover](crash-between-install-and-restart.md) | fixed | a tester of the operator's tools |
 | [A download waited for a silent server, while others had the file](download-waits-for-a-silent-server.md) | fixed | a tester of the clients' records |
 | [A drain beside a restart took two servers of one cell](drain-beside-a-restart.md) | fixed | a tester of the operator's tools |

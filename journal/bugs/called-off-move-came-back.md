@@ -1,6 +1,6 @@
 # A crashed primary brought back a move that had been called off
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the core, on real processes at 62173ff9
 
@@ -33,3 +33,7 @@ A cell with no copy has nothing to mark, so it [has no trace of the reply](copy-
 
 A cell in doubt called the move untaken on the phone's vouch, but set no fence, since its copy was not cleared. When the missing server returned, 130 of 150 shown tokens changed. A vouch now allows the fence too, at no further cost.
 `test_a_cell_in_doubt_fences_a_move_that_it_calls_untaken_on_the_phones_word` shows it.
+
+That made a rarer bug, which the next tester found. If all of the cell's other holders come back with old folders, the fence gives an outdated departure the top rank. It then beats the missing server's true one, and 180 of 200 shown tokens changed under an engine that wavers.
+The fix was kept, since the bug before it needs no restored disk. The last test of `test_trails.py` is expected to fail.
+Left to try: where both copies have a departure, keep that of the later rank; and never call a departure untaken once it was reported as taken.

@@ -4,12 +4,13 @@ from itertools import product
 from math import inf
 
 import pytest
+from msgspec.structs import replace
 from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
 from simulated import LONG, Probe
 
 from draftcell.cell.departures import Departures
 from draftcell.engine.seating.migration import Migration
-from draftcell.engine.seating.trail import Fate, fate
+from draftcell.engine.seating.trail import Fate, fate, fence
 from draftcell.protocol import phone as wire
 from draftcell.protocol.peer import Departure, Fetch
 
@@ -292,3 +293,17 @@ def test_a_cell_in_doubt_fences_a_move_that_it_calls_untaken_on_the_phones_word(
     fetch = Fetch(0, SESSION, 4, "probe", 8, len(shown), after=back, vouch=doubt.name * vouches)
     answer = Departures(cell.context, node.resources, bool)._decide(cell.service, fetch, cell.context.clock.time())
     assert answer.untaken == vouches == (node.copies[0].table.get(SESSION).moves > moves + 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="called-off-move-came-back.md")
+def test_a_fence_on_a_restored_copy_does_not_hide_a_later_departure():
+    sim = fleet()
+    moved(sim)
+    primary = sim.primary(0).node.cells[0].service.primary
+    restored = primary.table.get(SESSION)
+    later = Departure(2, 0, 2, len(restored.tokens), rank := primary.next_rank(restored.rank))
+    missing = replace(restored.piece(0), moves=2, rank=rank, left=later)
+    fence(primary, restored, Departure(0, 0, 3, len(restored.tokens), (0, 0)))
+    primary.table.sessions[SESSION] = restored
+    primary.table.merge(missing)
+    assert primary.table.get(SESSION).left == later
