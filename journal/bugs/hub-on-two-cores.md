@@ -37,3 +37,7 @@ What is left is a hub whose standbys are as short of CPU, and a loss so sudden t
 `test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` passes. Its case in which the standbys lose theirs too is expected to fail.
 
 The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).
+
+## The hub with sound standbys is late again
+
+That case passed only while [newcomers waited for a slow shaper](admitted-phones-with-no-share.md), which was undone. A rider now waits 2.26 s, so its unchanged test is again expected to fail. Mending that wait should mend this too.

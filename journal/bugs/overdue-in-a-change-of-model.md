@@ -10,7 +10,7 @@ In the fleet `models`, a primary that had never changed still held a session whi
 
 ## What caused it
 
-It is not traced, as time ran out. A seat that waits for its engine may go on stamping the session, or the judge may have missed a use.
+It is only partly traced. I guessed that a seat went on stamping the session, but nothing touched it after its reply ended at 14.5 s. So expiry itself was late, perhaps because the primary's links broke at 28.9 s.
 
 ## The test
 
