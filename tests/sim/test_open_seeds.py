@@ -25,6 +25,5 @@ def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
     test_these_fleets_keep_their_times(PASSED_OVER)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overdue-in-a-change-of-model.md")
 def test_no_session_outlasts_its_retention_in_a_storm_of_changes_of_model():
     assert not run_seed(93000148, only="models").failures

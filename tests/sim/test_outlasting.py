@@ -31,6 +31,15 @@ def test_a_session_that_was_used_on_both_sides_of_a_recovery_keeps_its_age():
     assert holders(sim) == []
 
 
+def test_a_jump_of_the_primarys_clock_takes_nothing_from_the_service_before_it():
+    sim = running(QUIET, retention_s=15)
+    ask_and_leave(sim)
+    for _ in range(25):
+        sim.faults.inject("clock_jump", sim.machines["s0"])
+        sim.run_for(0.9)
+    assert holders(sim) == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="age-starts-again.md")
 def test_servers_that_slept_through_a_removal_serve_none_of_its_sessions():
     sim = running(1, 1, retention_s=15)

@@ -211,14 +211,13 @@ class Primary:
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
-        if elapsed_s > ANSWER_S:  # a pause or a jump of the clock, which counts for nothing
-            self.ageing.skip(now, elapsed_s)
+        if paused := elapsed_s > ANSWER_S:  # or the clock jumped. That time counts for nothing.
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         self._streams.pace(self.membership.record.reserve if (calm := self.calm(now)) else None, now)
         if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not calm:
             self._review(now)
-        if self.serving(now) and self.occupant.open:
+        if self.serving(now) and self.occupant.open and not paused:
             self.ageing.served(now)
         else:
             self.ageing.skip(now, elapsed_s)
