@@ -25,7 +25,8 @@ def lines_of(old, fleet):
 def convert(old, fleet):
     new, lines = blank(), lines_of(old, fleet)
     ends = {line: end for (_, line), (end, _) in zip(lines, [*lines[1:], (CLOSED, None)], strict=True)}
-    new.promised, new.told, new.clocks = old.progress[0], old.told, dict.fromkeys(ends, old.clock)
+    new.promised, new.told, unserved = old.progress[0], old.told, 0 if fleet.broken("recoveries-count") else AHEAD
+    new.clocks = {line: max(old.clock - unserved * later, 0) for later, line in enumerate(reversed(ends))}
     closes = not fleet.broken("old-lines-open")
     new.marks = {line: CLOSED if old.mark > end and closes else old.mark for line, end in ends.items()}
     new.earlier = new.clocks, new.marks, {}
@@ -35,6 +36,7 @@ def convert(old, fleet):
             new.filters |= {(owner, line): CLOSED for line, end in ends.items() if end <= before - AHEAD}
     for key, row in old.rows.items():
         stamp = next(line for line, end in ends.items() if row.stamp < end), row.stamp
+        new.clocks[stamp[0]] = max(new.clocks[stamp[0]], row.stamp)
         put(new, key, row._replace(rank=CONVERTED, stamp=stamp, old=Old(*stamp, old.progress)))
     return new
 

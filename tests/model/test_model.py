@@ -40,6 +40,5 @@ def test_a_rider_who_turns_back_keeps_her_reply_although_her_cell_has_forgotten_
     assert "denied" in run(["wait-untold"], (4, True, "right", 0), steps).found
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="converted-reply-expires-early.md")
 def test_a_converted_reply_has_its_whole_retention_after_the_old_releases_recoveries():
     assert not search((), [8906])[0]
