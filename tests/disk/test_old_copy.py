@@ -18,6 +18,7 @@ from draftcell.protocol import phone as wire
 from draftcell.protocol.peer import Head, Member, Record, encode
 from draftcell.replication.session_log import SessionLog
 from draftcell.sessions.erasures import owner
+from draftcell.sessions.lines import second_of
 
 FOUNDED, RECOVERED = {"1.7": 0}, {"1.7": 0, "1004.8": 10}
 
@@ -89,6 +90,13 @@ def beside_the_cells(machine):
 def test_what_three_old_copies_keep_in_whichever_order(copies, kept):
     for order in permutations(copies):
         assert stored(upgraded(*order), LONG) == kept
+
+
+def test_the_seconds_in_which_recoveries_began_do_not_age_a_reply():
+    recovered = FOUNDED | {f"{epoch}.7": 4 + epoch for epoch in range(2, 12)}
+    sim = upgraded(old(5, [1]), old(895, lines=recovered), old(5, [1]))  # after 880 s of service
+    table = sim.primary().node.copies[0].table
+    assert table.age_s(table.get(wire.session_id("probe", LONG)).touched) <= 880 + second_of(table.clock)
 
 
 def test_an_erasure_that_only_the_old_record_has_takes_the_old_text_and_nothing_asked_since():

@@ -96,7 +96,7 @@ class OldCopy:
         """
         last, table = self._last, copy.table
         marks = {line: lines.CLOSED if last.mark > ended else last.mark for line, ended in self._lines.items()}
-        table.meet({line: (self._clock, mark) for line, mark in marks.items()})
+        table.meet({line: (clock, marks[line]) for line, clock in converted.clocks(marks, self._clock).items()})
         table.follow(self._stamp(self._clock))
         copy.record, copy.in_step_epoch, copy.in_step_seq = last.record, last.in_step_epoch, last.in_step_seq
         copy.removed = last.removed and Removal(last.removed, tuple(marks))

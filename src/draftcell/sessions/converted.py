@@ -10,6 +10,8 @@ before that second, and all those of the lines that had ended. So one that retur
 Sessions had no rank. Of two texts that differed, that of the copy which was in step later was kept, and it still is.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec import Struct
 
@@ -20,7 +22,7 @@ from draftcell.sessions.lines import CLOSED, draw, line_of, second_of
 UNRANKED: Rank = (0, 0)
 OLD_ID = 1 << 63  # an id that is drawn never has this bit
 WHOLE_LINE = 1 << 62  # the rest of the id is a line, and not a cell and a second
-AHEAD_S = 2  # an erasure's second was this far past the one in which it was made
+AHEAD_S = 2  # an erasure's second was this far past the clock, and so at most was a recovery's
 NO_LINES = (".0", "=")  # how the entries of a list end that name no line
 
 OldErasures = dict[bytes, Second]  # by owner
@@ -37,6 +39,11 @@ def ends(cell: int, listed: OldList) -> dict[int, int]:
     named = sorted((since, name) for name, since in listed.items() if not name.endswith(NO_LINES))
     ids = [draw(cell, count, named[: max(count, 1)]) for count in range(len(named) + 1)]
     return dict(zip(ids, [*(since for since, _ in named), CLOSED], strict=True)) if named else {}
+
+
+def clocks(lines: Iterable[int], clock: int) -> dict[int, int]:
+    """Of those lines, which are in order. Each recovery since a line ended may have moved the clock with no service."""
+    return {line: max(clock - AHEAD_S * later, 0) for later, line in enumerate(reversed(list(lines)))}
 
 
 def erasures(cell: int, old: OldErasures, listed: OldList) -> bytes:
