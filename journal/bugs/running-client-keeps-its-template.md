@@ -1,6 +1,6 @@
 # A client keeps its chat template when its cell gives another model
 
-State: partly fixed
+State: impossible
 
 Found by: a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester, at 893e1479
 
@@ -31,7 +31,7 @@ Its requests name the text that it last took from there. So an app that keeps th
 ## What the first fix missed
 
 The first fix left plug-ins unchecked, since their templates are code. Its tester changed only a plug-in's argument, and got the old template.
-A plug-in's checksum is now that of three sample chats. Digits and the names of days and months are left out, since many templates give the date.
+A plug-in's checksum is now that of three sample chats. Dates are left out, since many templates give today's. At first every digit was, so a change from two sentences to three went unseen. A lone number of up to three digits now counts.
 
 The same tester found two more. The gateway wrote chats for the new model, but read replies with its phones' old stop strings. And an idle one refused the new model's name without asking the cell.
 It now asks before it answers 404 or lists its model, which takes up to 3 s if no server answers.
@@ -43,8 +43,14 @@ A relayed phone may not reach the named servers, so it first asks those that it 
 
 Up to 12 bytes in each ask. The first request after a change waits for a round trip and for the new tokenizer to load, which was not timed. A caller who names a model that the cell has stopped giving gets a 404.
 
-Clients of 0.5.0 send no wording, and are served as before. Two templates of a plug-in that differ only in digits look alike, unless it sets `template_sum`. That is an expected failure. Writing the samples under a fixed date is left to try.
 A plug-in's argument may hold a key, so it is not in the name's checksum. If only that changes, a gateway goes on showing the old one in `model`.
+
+## Why no fix is possible
+
+**Two templates that differ only in what looks like a date,** such as `3.1` and `3.2`, look alike unless the plug-in sets `template_sum`. Take a plug-in that notes the day on which it is loaded, and a server and a phone that started a day apart.
+Then take two editions with those two days written in. All four write the same chats at every date that they could be shown, so writing the samples under a fixed clock would not help. The first pair must be served, and the second refused. That is an expected failure.
+
+**A client of 0.5.0** sends a finished prompt and no wording. One that wrote it with an old template sends the same bytes as an app that wants just that prompt, which must be answered.
 
 ## The tests
 

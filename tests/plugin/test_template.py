@@ -1,14 +1,16 @@
 """A plug-in's chat template is known by what it writes."""
 
+from datetime import datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
 
 from draftcell.models.load import load_text
 from draftcell.models.plugin import find, reading
+from draftcell.models.plugin.template import sum_of
 from draftcell.models.standin.words import Words
 
-ONLY_DIGITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="running-client-keeps-its-template.md")
+ONLY_A_DATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="running-client-keeps-its-template.md")
 
 
 class Formed(Words):
@@ -25,10 +27,21 @@ class Formed(Words):
         (Formed("Sunday, 1 February 2027, 12:00. [INST] %s"), True),
         (Formed("Saturday, 31 January 2027, 9:15. <|user|> %s"), False),
         (Formed("Saturday, 31 January 2027, 9:15. [INST] %s", ("[END]",)), False),
-        pytest.param(Formed("Saturday, 31 January 2027, 9:15. [INST2] %s"), False, marks=ONLY_DIGITS),
+        (Formed("Saturday, 31 January 2027, 9:15. [INST2] %s"), False),
+        (Formed("Saturday, 31 January 2027, 9:15. [INST] 3 %s"), False),
+        pytest.param(Formed("Saturday, 31 January 2027, 9:15, May 2026. [INST] %s"), False, marks=ONLY_A_DATE),
     ],
 )
 def test_a_phones_checksum_is_the_servers_if_only_the_date_differs(monkeypatch, other, same):
     engine = SimpleNamespace(text=Formed("Saturday, 31 January 2027, 9:15. [INST] %s"))
     monkeypatch.setattr(find, "find_engine", lambda name: SimpleNamespace(text=other))
     assert (load_text("plugin:formed").template_sum == reading.facts(engine)[-1]) == same
+
+
+@pytest.mark.parametrize(
+    "form",
+    ["%c", "%d %b %Y", "%FT%T.%f", "%A, %B %e, at %l:%M %p", "%-I%p", "%Y年%-m月%-d日", "%Y%m%d", "%s", "%A", "%x"],
+)
+def test_no_usual_way_to_write_the_date_changes_the_checksum(form):
+    moments = (datetime(2026, 12, 1) + timedelta(hours=25.13 * step) for step in range(400))
+    assert len({sum_of(Formed(f"Line 2, {moment.strftime(form)}. 3 rules: %s")) for moment in moments}) == 1

@@ -14,8 +14,10 @@ CHATS: tuple[tuple[list[ChatMessage], list[Tool]], ...] = (
     ([HELLO, CALL, ChatMessage("tool", "Hi")], [Tool("hello")]),
 )
 _NAMES = *calendar.month_name, *calendar.day_name, *calendar.month_abbr, *calendar.day_abbr, "AM", "PM"
-# Many templates tell the model the date, and two processes may start on different days.
-DATES = re.compile(rf"\s*(\d+(st|nd|rd|th)?|{'|'.join(map(re.escape, filter(None, _NAMES)))})", re.IGNORECASE)
+_NAME = rf"((?<![a-z])|(?=(?-i:[A-Z])))({'|'.join(map(re.escape, filter(None, _NAMES)))})(?![a-z])"
+_FIELD = rf"(\d++(st|nd|rd|th)?|{_NAME})"
+# Many templates tell the model the date, and two processes may start on different days. A short number alone is no date.
+DATES = re.compile(rf"\s*({_FIELD}(\s*[^\s\d]{{0,2}}?\s*{_FIELD})+|\d{{4,}}|{_NAME})", re.IGNORECASE)
 
 
 def sum_of(text: Text) -> int:
