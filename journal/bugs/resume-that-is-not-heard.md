@@ -1,6 +1,6 @@
 # A resume waits for as long as only the way up to the primary is cut
 
-State: partly fixed; a phone whose handshake took over 0.8 s still waits
+State: fixed
 
 Found by: the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too.
 
@@ -14,19 +14,20 @@ A phone judges a link by what it hears, and heartbeats kept coming. So it only r
 
 ## The fix
 
-A rider who moves in has just made a handshake, which is several times the size of a resume. If that took under 0.8 s, a lack of any answer is unlikely to be a crowded uplink.
-So she ignores that link's heartbeats until something else comes on it, and sends an `Enquire` after 0.25 s, which any server answers at once. The usual rules then dial a standby after 1.25 s, and ask it for a relay.
+A rider who moves in has just made a handshake, which is several times the size of a resume. So a lack of any answer is unlikely to be a crowded uplink.
+She ignores that link's heartbeats until something else comes on it, and sends an `Enquire` after 0.25 s, which any server answers at once. The usual rules then dial a standby after 1.25 s, and ask it for a relay.
 
-Doing that for every resume was rejected. A whole cell's resumes queue on a thin uplink in a failover, and every phone would add a handshake.
+Doing that for every resume was rejected. A whole cell's resumes queue on a thin uplink in a failover, and every phone would add a handshake. So in her own cell a rider does it only when she repeats her resume, after 3 s with no answer.
 
 ## What it cost
 
 One small message for a move that takes over 0.25 s. Thirty seeds of `chaos --only train`, with up to 997 phones in a cell, had no late wait with the fix.
 
-## What is left
+## What the first fix missed
 
-A phone with a slower handshake takes the silence for its own queue, and waits as before. So does one that comes back to its own cell after it has lost its seat.
+It was only for a move whose handshake took under 0.8 s, for fear that a slower phone's silence was its own queue. But the echo is a small part of a handshake at any speed. A slower phone still waited for the whole cut, and so did one that came back to its own cell after losing its seat.
+A phone that needs over 2 s for each handshake now gets its relay too, but [not in 5 s](phones-too-weak-to-dial-in-time.md).
 
 ## The tests
 
-`tests/sim/test_unheard_phone.py`, whose slow handshake is expected to fail, and the last three scripts of `tests/vectors/relays.json`.
+`tests/sim/test_unheard_phone.py`, and the last three scripts of `tests/vectors/relays.json`.

@@ -5,7 +5,7 @@
 import { isEncrypted, noWeaker } from "./addresses.js";
 import { Contact } from "./contact.js";
 import { checkToken } from "./limits.js";
-import { Lookout, QUIET_MS, SLOW_HANDSHAKE_MS } from "./lookout.js";
+import { Lookout, QUIET_MS } from "./lookout.js";
 import { Pacer } from "./pacer.js";
 import { NO_PREFIXES } from "./quoting.js";
 import { decode, encode } from "./wire.js";
@@ -167,9 +167,8 @@ export class Links {
    * handshake is a lack of any answer a sign of that, and not of a crowded uplink. Heartbeats then do not count.
    */
   expectAnswer() {
-    const [link, now] = [this.primary, this.#now()];
-    if (link && !link.unheard && now < link.dialledAt + SLOW_HANDSHAKE_MS)
-      Object.assign(link, { unheard: true, echoAt: now + QUIET_MS });
+    const link = this.primary;
+    if (link && !link.unheard) Object.assign(link, { unheard: true, echoAt: this.#now() + QUIET_MS });
   }
 
   dropDead() {

@@ -141,7 +141,8 @@ export class Session extends EventTarget {
     const request = { ...this.#worded(), ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
     const bytes = this.#send({ ticket: this.#ticket, ...request });
     if (bytes > 0 && !this.#resumed) this.#asks++;
-    if (this.#resumed && this.#place.cell !== this.#cell) this.#links.expectAnswer();
+    // In a failover, a whole cell's first resumes queue.
+    if (this.#resumed && (repeats || this.#place.cell !== this.#cell)) this.#links.expectAnswer();
     this.#refused = false;
     // Each repeat waits twice as long, since on a thin uplink it only queues behind the one before.
     const waitMs = (ANSWER_MS + bytes * SLOWEST_UPLOAD_MS_A_BYTE) * 2 ** Math.min(repeats, MOST_DOUBLINGS);

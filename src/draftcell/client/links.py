@@ -234,12 +234,12 @@ class Links:
             self.pacer.send(data)
 
     def expect_answer(self) -> None:
-        """A rider who moves in has no seat, so the primary will not miss her if the way up is cut.
+        """A rider who moves in or comes back has no seat, so the primary will not miss her if the way up is cut.
 
-        Only just after a quick handshake is a lack of any answer a sign of that, and not of a crowded uplink.
+        A resume is a fraction of the handshake that she has just made, so a lack of any answer is a sign of that.
         """
         line, now = self.primary, self._clock.time()
-        if line is not None and not line.unheard and now < line.dialled_at + SLOW_HANDSHAKE_S:
+        if line is not None and not line.unheard:
             line.unheard = True
             self._clock.call_at(now + QUIET_S, partial(self._ask_for_echo, line))
 

@@ -279,7 +279,7 @@ class Session:
         pacer.clear()
         if resumed is not None:
             self._links.send(data)
-            if self._place.cell != self._cell:
+            if repeats or self._place.cell != self._cell:  # in a failover, a whole cell's first resumes queue
                 self._links.expect_answer()
         elif self._links.primary is not None:
             self._answer_by += pacer.wait_s()
