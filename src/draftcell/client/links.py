@@ -19,7 +19,7 @@ import msgspec
 
 from draftcell.client.addresses import is_encrypted, no_weaker
 from draftcell.client.contact import Contact
-from draftcell.client.lookout import QUIET_S, SLOW_HANDSHAKE_S, Lookout
+from draftcell.client.lookout import QUIET_S, Lookout
 from draftcell.client.pacer import Pacer
 from draftcell.ports import Clock, Network, Timer
 from draftcell.protocol.phone import (
