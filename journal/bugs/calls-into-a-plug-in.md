@@ -1,6 +1,6 @@
 # Calls into a plug-in had no guard and no bound
 
-State: partly fixed
+State: impossible
 
 Found by: the review of 0.3.0
 
@@ -52,7 +52,7 @@ That halved the wait, and was undone. A request that then ran alone, long after 
 A tester of hubs found, at 8abbf692, that a server still exited if its engine was killed during its *first* start. That load and the trial replies are now tried four times too
 (`test_an_engine_that_is_killed_as_it_first_loads_or_gives_its_trial_replies_stops_no_server`). It costs nothing unless a process is killed. Nothing new was tried for what follows.
 
-## What is left
+## Why no fix is possible
 
 A request that ends or hangs the engine still costs two restarts on each server that tries it, and other phones wait for both.
 In a fleet of three whose engine loads in 2 s, one such request cost six restarts in all, and 40 other phones waited up to 5.0 s.

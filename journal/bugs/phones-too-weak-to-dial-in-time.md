@@ -1,6 +1,6 @@
 # Very weak phones resume late after they lose every link
 
-State: open
+State: impossible
 
 Found by: the review of 0.3.0
 
@@ -8,7 +8,7 @@ Found by: the review of 0.3.0
 
 The radio goes down under 30 phones on 1 Mbit/s, and comes back with a channel of 0.01. Some resume after more than 5 s.
 
-## Why it is left
+## Why no fix is possible
 
 A phone must send 356 bytes to open a link and resume, or 900 with TLS. Those 30 need 10,700 bytes, and the whole uplink then carries 1,250 a second. That is 8.5 s, however it is shared.
 

@@ -1,6 +1,6 @@
 # A device with no token could stall a cell, or keep weak phones out
 
-State: partly fixed
+State: impossible
 
 Found by: the review of 0.3.0
 
@@ -24,7 +24,7 @@ strangers, the oldest gave way. That is always the weak phone, whose `Hello` tak
 A flood from very many addresses, or from behind the phones' own, can still delay or push out new links. Nothing tells it from phones before a token is shown. It cannot stall seated phones with handshakes.
 A test that is expected to fail shows the second case.
 
-## Why the rest cannot be fixed
+## Why no fix is possible
 
 **A flood from the phones' own address.** A weak phone's link says nothing for a second or more. A flooder can open any number of links that send the same bytes at the same times, and then never show a token.
 A server with room for N strangers must drop one of N + 1 before any has differed, and in some history that one was the phone. More room only raises the rate that is needed, which is now 2,048 links in the time of one `Hello`.
