@@ -1,6 +1,6 @@
 # Admitted phones were left with no share after a change of primary
 
-State: open
+State: fixed
 
 Found by: [the last check of the promises](../promise-checks.md)
 
@@ -50,17 +50,23 @@ So a rider who really leaves just after a failover holds a seat for up to 10 s. 
 
 After the crash of a busy hub, two admitted phones had no share for up to 0.5 s. That was seen once, on real processes. Four real and nine simulated crashes of a hub, all short of CPU, did not repeat it.
 
-Reading gave one cause that fits. A newcomer waited a second for the shaper to confirm its share, and was then admitted regardless. It now waits for as long as the shaper has answered within the last 2.5 s.
-That delays only first tokens, while the shaper is that slow, and was not measured. `test_a_newcomer_waits_for_its_share_while_the_shaper_is_slow_to_hear_of_it` shows it.
+Reading gave one cause that fits. A newcomer waited a second for the shaper to confirm its share, and was then admitted regardless. So was every newcomer of a primary that could not reach its shaper at all.
 
-## What is left
+**The first fix (2c35bb3a) was undone.** It let a newcomer wait for as long as the shaper answered. Its tester used a shaper that answers more slowly than shares change. Changes queued without bound, and newcomers got neither a token nor a refusal: 5 were admitted in a minute, against 39.
 
-A primary that cannot reach its shaper at all still admits phones, and paces them itself. If that shaper is running, they have no share there.
-Refusing them would let a dead control port close the cell, and that was not tried. `test_no_newcomer_is_admitted_without_a_share_while_the_shaper_is_cut_off` is expected to fail.
+The second has three parts:
+
+- One message to the shaper is unanswered at a time, and later changes are merged. So a share is in force within two answers, however slow they are.
+- A newcomer waits for that. Once the shaper has taken no change for 2.5 s, newcomers are refused, and the refusal and `status` name the shaper.
+- A primary that has not heard its shaper for 9 s hands the cell to a standby whose probes are answered. That is long enough for a standby to say that it lacks the shaper too. The cell goes home once the home's probes are answered.
+
+A cell whose shaper is down now admits nobody, where it used to pace its phones itself. A server cannot tell a stopped enforcer, which has removed its rules, from a crashed one, whose rules leave a newcomer no share.
+A change can take one more round trip to the shaper. The effect of that on goodput was not measured.
+
+The last five tests in `tests/sim/test_shares_kept.py` show it.
+
+## What no primary can do
+
+A rider who moves in while the shaper cannot be reached gets tokens, but no share until it can. No message can give one, and holding the reply back would break its 5 s as well.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.
-
-## That fix was undone
-
-Its tester used a shaper that answers more slowly than shares change. Changes are not merged, so they queued without bound, and newcomers got neither a token nor a refusal: 5 were admitted in a minute, against 39. At 30 ms a message, first tokens took 10 s.
-That was worse than a share that is briefly missing, so a newcomer again waits a second at most, and both tests are expected to fail. Left to try: merge changes while one is unanswered, and then refuse newcomers whose share is late.

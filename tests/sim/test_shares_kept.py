@@ -5,6 +5,8 @@ import sys
 import pytest
 from simulated import LONG, Probe, events, running
 
+from draftcell.engine.limits import Limit
+from draftcell.lab.shaper.uplink import Uplink
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import WHOLE_UPLINK
 
@@ -130,15 +132,59 @@ def newcomer_has_a_share_when_admitted(sim):
     return "probe" in sim.stations[0].table.shares or not probe.all(wire.Admit)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
 def test_a_newcomer_waits_for_its_share_while_the_shaper_is_slow_to_hear_of_it():
     sim = running(1)
     sim.world.after(1.2, sim.faults.cut([("s0", "shaper0")]))
     assert newcomer_has_a_share_when_admitted(sim) and "probe" in sim.stations[0].table.shares
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
 def test_no_newcomer_is_admitted_without_a_share_while_the_shaper_is_cut_off():
     sim = running(1)
     sim.faults.cut([(name, "shaper0") for name in sim.machines])
     assert newcomer_has_a_share_when_admitted(sim)
+
+
+def test_those_refusals_name_the_shaper_start_no_move_and_end_with_the_cut():
+    sim = running(LONG_REPLIES | {"count": 2})
+    repair = sim.faults.cut([(name, "shaper0") for name in sim.machines])
+    sim.run_for(20)
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, LONG))
+    assert probe.wait_for(wire.Refuse).reason == Limit.SHAPER
+    assert any("turning phones away: its shaper" in each.text for each in sim.primary().node.concerns())
+    repair()
+    sim.run_for(3)
+    Probe(sim, name="later").ask(LONG)
+    assert "later" in sim.stations[0].table.shares and sim.record(0).epoch == 1
+    sim.conclude()
+
+
+def test_a_cell_moves_to_a_standby_that_reaches_the_shaper_and_stays_until_its_home_does():
+    sim = running(LONG_REPLIES | {"count": 6})
+    repair = sim.faults.cut([("s0", "shaper0")])
+    sim.run_until(lambda: sim.record(0).epoch == 2 and sim.serving(), 12, "the cell to move")
+    Probe(sim).ask(LONG)
+    assert "probe" in sim.stations[0].table.shares
+    sim.run_for(30)
+    assert sim.record(0).epoch == 2
+    repair()
+    sim.run_until(lambda: sim.record(0).primary.name == "s0", 20, "the cell to go home")
+    sim.conclude()
+
+
+@pytest.mark.parametrize("message_s", [0.03, 0.5])
+def test_changes_do_not_pile_up_before_a_shaper_that_takes_long_over_each(monkeypatch, message_s):
+    sim, free_at = running({"count": 40, "reply_tokens": [5, 40], "think_s": 1}, max_batch=64, for_s=2), 0.0
+
+    def in_turn(uplink, callback):
+        nonlocal free_at
+        free_at = max(free_at, sim.now_s) + message_s
+        sim.world.after(free_at - sim.now_s, lambda: callback(""))
+
+    monkeypatch.setattr(Uplink, "when_in_force", in_turn)
+    sim.run_for(10)
+    assert free_at <= sim.now_s + 3 * message_s  # each standby may have sent a probe
+    probe = Probe(sim)
+    probe.send(wire.Ask(1, LONG))
+    probe.wait_for(wire.Admit, within_s=4 * message_s + 0.5)
+    sim.conclude()

@@ -58,8 +58,10 @@ def test_they_do_so_when_it_loses_still_more_at_once():
         sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=LATE, reason="hub-on-two-cores.md")
-@pytest.mark.parametrize("names", [["s0"], ["s0", "s1", "s2"]])
+ALL_STARVED = pytest.mark.xfail(strict=True, raises=LATE, reason="hub-on-two-cores.md")
+
+
+@pytest.mark.parametrize("names", [["s0"], pytest.param(["s0", "s1", "s2"], marks=ALL_STARVED)])
 def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them(names):
     riders, hub = {"count": 60, "cells": 2, "reply_tokens": 3000}, {"server": 0, "cells": [0, 1]}
     sim = running(riders, stations=[hub], fixed_ms=30, hardware=SOUND, for_s=2)

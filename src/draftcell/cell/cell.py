@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from draftcell.cell.departures import Departures
 from draftcell.cell.handover import reach, riders, rule
-from draftcell.cell.handover.handover import SWAMPED, UNREACHED
+from draftcell.cell.handover.handover import SWAMPED, UNREACHED, UNSHAPED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
@@ -63,6 +63,7 @@ class Cell:
         self._syncs = Delays()
         self._consider_at = self._listen_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
+        self.unshaped_at = -math.inf  # when the shaper last failed it
         self.has_siblings = False  # other cells of the same home
         self._resources = resources
         self._standing: tuple[peer.Record | None, bool, str] = (None, False, "")
@@ -167,7 +168,8 @@ class Cell:
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
         cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
         unfit, leaving = resources.stuck and self.service is None, resources.stuck and self.service is not None
-        return Condition(healthy and not unfit, resources.draining or leaving, *load, leads, *settings, *cpu)
+        unshaped = now < self.unshaped_at + rule.UNSHAPED_S
+        return Condition(healthy and not unfit, resources.draining or leaving, *load, leads, *settings, *cpu, unshaped)
 
     def _inheriting(self) -> bool:
         taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))
@@ -377,6 +379,8 @@ class Cell:
             cut_off = self.service.relayed()
             self.unreached = self.service.handover.reason == UNREACHED
             now, successor = self.context.clock.time(), self.service.handover.asked
+            if self.service.handover.reason == UNSHAPED:
+                self.unshaped_at = now
             if self.service.handover.reason == SWAMPED:
                 self._resources.shortage.gave_up_a_cell(now)
             if successor and (owed := riders.resumes(self.service.scheduler, now)):

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from draftcell.cell.handover.handover import OUTPACED, STALLING, SWAMPED, Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, Load, Plight, rides_out
+from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, UNSHAPED_S, Load, Plight, rides_out
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.control.estimates.cpu import TICK, Heir
@@ -247,7 +247,8 @@ class Service:
         relays = [name for phone, name in self.relayed().items() if phone not in bridged] if relayed else []
         cell, asked_at = self._resources.leaving
         second = cell != self._context.cell and now < asked_at + ANSWER_S
-        self.handover.consider(now, own, self._plight(now, relays)._replace(second=second))
+        unshaped = self.shares.stuck_s(now) > 0 and now > self.shares.heard_at + UNSHAPED_S + ANSWER_S
+        self.handover.consider(now, own, self._plight(now, relays)._replace(second=second, unshaped=unshaped))
         if self.handover.reason:
             self._resources.leaving = self._context.cell, now
         self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving

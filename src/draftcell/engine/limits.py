@@ -11,6 +11,7 @@ class Limit(StrEnum):
     TURNS = f"{FULL}; its verifier has no more turns"
     CPU = f"{FULL}; its server is short of CPU"
     UPLINK = f"{FULL}; its uplink has no more shares"
+    SHAPER = f"{FULL}; its shaper is taking no shares"
     FLOOR = f"{FULL}; more riders would fall below the floor"
     CACHE = f"{FULL}; the verifier's cache has no room for this session yet"
     FAILOVER = f"{FULL}; with more, replies would resume late after a crash"

@@ -244,6 +244,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     edition: Count = 0  # that file's number
     starved: bool = False  # of CPU, so any other server had better do the work
     turns_s: Count = 0  # that its process has the CPU for
+    unshaped: bool = False  # the cell's shaper has lately failed to answer it
 
     @property
     def retention(self) -> Retention:

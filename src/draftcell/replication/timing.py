@@ -16,3 +16,4 @@ FRESH_S = PROMISED_WAIT_S - ANSWER_S  # an older confirmation no longer shows wh
 LIVE_S = int(PROMISED_WAIT_S)  # of a cell's clock, within which the sessions being served were nearly all touched
 GIVE_UP_S = PROMISED_WAIT_S  # on a stream or a link, which then starts afresh
 AUDIT_S = PROMISED_RESUME_S  # between looks at things that no phone is waiting for
+PROBE_EVERY_S = 4.0  # between tries of what only a failover needs. One that is not answered by the next has failed.

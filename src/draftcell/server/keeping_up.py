@@ -10,14 +10,14 @@ from time import monotonic
 
 import msgspec
 
-from draftcell.cell.health import probes
 from draftcell.cell.node import Node
+from draftcell.replication.timing import PROBE_EVERY_S
 from draftcell.server.keeper import Obey
 from draftcell.server.later import Progress, Question
 
 SOONEST_S, SLOWEST_S = 0.1, 2.0  # between two questions
 STUCK_S = 3.0
-OUT_OF_TOUCH_S = probes.EVERY_S + 1.5
+OUT_OF_TOUCH_S = PROBE_EVERY_S + 1.5
 
 
 class KeepingUp:

@@ -2,9 +2,13 @@
 
 A shaper refuses epochs below the highest that it has seen, which keeps a deposed primary out. But it may remember one
 that the store and every disk have lost. So a primary that still leads after such a refusal numbers its shares above it.
+
+One message is unanswered at a time, and later changes are merged. So however slow the shaper, a change is in force
+within two of its answers.
 """
 
 from collections.abc import Callable, Mapping
+from math import inf
 
 import msgspec
 
@@ -61,10 +65,13 @@ class ShareTable:
         self, context: Context, epoch: int, network: Network, url: str | None, on_applied: Callable[[], object]
     ) -> None:
         self.shares: dict[str, int] = {}
-        self.serial = 0  # of the last message sent
+        self.serial = 0  # of the last change
         self.applied = 0
         self.delay_s = 0.0  # until a change takes effect
-        self._timed = (0, 0.0)  # the serial of a message whose answer is awaited, and when it was sent
+        self._unanswered = False
+        self._unsent: dict[str, int] = {}
+        self._unsent_addresses: dict[str, str] = {}
+        self._owed_since = inf  # the shaper has had changes to take, and has taken none
         self.inherited: dict[str, int] = {}  # the last primary's, which knew each phone's channel
         self.heard_at = context.clock.time()
         self.url = url
@@ -75,7 +82,7 @@ class ShareTable:
         self._network = network
         self._on_applied = on_applied
         self._link: Link | None = None
-        self._dialled_at = self._sent_at = -float("inf")
+        self._dialled_at = self._sent_at = -inf
         self._addresses: dict[str, str] = {}  # of the phones that have links
         self._unbound: set[str] = set()
         self.trouble = ""
@@ -83,6 +90,10 @@ class ShareTable:
     def binds(self, phone: str) -> bool:
         """Whether a shaper holds the phone to its share, so that this server need not."""
         return self.url is not None and not self.trouble and phone not in self._unbound
+
+    def stuck_s(self, now: float) -> float:
+        """For how long the shaper has taken no change, beyond the time that it is given."""
+        return max(now - self._owed_since - ANSWER_WITHIN_S, 0.0)
 
     def locate(self, phone: str, address: str) -> None:
         """The address is empty once the phone has no link."""
@@ -132,15 +143,15 @@ class ShareTable:
         if self._later is not None and _leads_since(primary, self._later[1]):
             self._context.log(f"the shaper has seen epoch {self._later[0]}, which nobody leads, so shares go above it")
             self.close()
-            self._epoch, self._later, self._dialled_at = self._later[0] + 1, None, -float("inf")
+            self._epoch, self._later, self._dialled_at = self._later[0] + 1, None, -inf
         if self._link is None and now - self._dialled_at >= REDIAL_S:
             self._dialled_at = now
             self._link = self._network.dial(self.url, self)
             self._unbound.clear()
             if self._asking:  # an amendment, which changes nothing as it is refused
                 self._link.send(encode(Shares(self._context.cell, self._epoch, self.serial, False, {})))
-            self._send(self.shares, self._addresses, whole=True)
-        elif now - self._sent_at >= PING_EVERY_S:
+            self._send_whole()
+        elif now - self._sent_at >= PING_EVERY_S and self._link is not None and not self._unanswered:
             self._send({})
 
     def received(self, data: bytes) -> None:
@@ -156,7 +167,7 @@ class ShareTable:
             if applied.before:
                 self._asking(self.heard_at)
             self._asking = None
-            self._send(self.shares, self._addresses, whole=True)
+            self._send_whole()
         elif applied.refusal:
             if self._epoch <= applied.later < LAST_EPOCH and self._later is None:
                 self._later = applied.later, self.heard_at
@@ -164,10 +175,13 @@ class ShareTable:
             self.closed(applied.refusal)
         else:
             self.applied, self.trouble = applied.serial, ""
-            if applied.serial == self._timed[0]:
-                self.delay_s = min((self.heard_at - self._timed[1]) / 2, self.delay_s + DELAY_CREEP_S)
+            self.delay_s = min((self.heard_at - self._sent_at) / 2, self.delay_s + DELAY_CREEP_S)
             self.inherited = applied.before or self.inherited
-            self._unbound.update(phone for phone in applied.unbound if phone in self._addresses)
+            unmoved = (phone for phone in applied.unbound if phone not in self._unsent_addresses)
+            self._unbound.update(phone for phone in unmoved if phone in self._addresses)
+            self._unanswered, self._owed_since = False, inf
+            if self._unsent or self._unsent_addresses:
+                self._send({})
             self._on_applied()
 
     def closed(self, reason: str) -> None:
@@ -175,14 +189,22 @@ class ShareTable:
             self._context.log(f"the shaper is not taking shares: {reason}")
         self._link, self.trouble = None, reason or "no reason given"
 
+    def _send_whole(self) -> None:
+        self._unanswered, self._unsent, self._unsent_addresses = self._asking is not None, {}, {}
+        self._send(self.shares, self._addresses, whole=True)
+
     def _send(self, shares: dict[str, int], addresses: dict[str, str] | None = None, whole: bool = False) -> None:
         self.serial += 1
-        self._sent_at = self._context.clock.time()
         if self.url is None:
             self.applied = self.serial
-        elif self._link is not None and not self._asking:
-            if whole or self.applied >= self._timed[0]:
-                self._timed = self.serial, self._sent_at
-            self._link.send(
-                encode(Shares(self._context.cell, self._epoch, self.serial, whole, shares, addresses or {}))
-            )
+            return
+        now = self._context.clock.time()
+        self._owed_since = min(self._owed_since, now)
+        if self._link is None:  # the next one starts with a whole table
+            return
+        self._unsent |= shares
+        self._unsent_addresses |= addresses or {}
+        if not self._unanswered:
+            message = Shares(self._context.cell, self._epoch, self.serial, whole, self._unsent, self._unsent_addresses)
+            self._unanswered, self._unsent, self._unsent_addresses, self._sent_at = True, {}, {}, now
+            self._link.send(encode(message))

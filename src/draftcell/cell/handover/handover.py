@@ -1,7 +1,7 @@
 """Choosing a successor and asking it to take the cell. The primary serves on until one has.
 
-An unplanned handover follows `rule.py`, and is asked for at once. A planned one is for a drain, for the return home or
-to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
+An unplanned handover follows `rule.py`, and is asked for at once. A planned one is for a drain, for the return home,
+to reach the shaper or to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
 """
 
 from collections.abc import Callable
@@ -32,6 +32,7 @@ SWAMPED = "its process is short of CPU"
 STALLING = "its process keeps stalling"
 OUTPACED = "its verifier would resume the replies too late"
 UNREACHED = "phones do not reach it"
+UNSHAPED = "it does not reach the shaper"
 
 
 def _warm(roomy: Successor, fit: list[Successor], plight: Plight) -> Successor:
@@ -116,8 +117,11 @@ class Handover:
         elif plight.swamped:
             staying.sort(key=lambda s: (s.passed_over_at, now - s.answered_at > ANSWER_S))  # it keeps to its choice
             reason, wanted = SWAMPED, [s for s in staying if rule.relieves(plight, s.condition)]
+        elif plight.unshaped:
+            reason, wanted = UNSHAPED, [s for s in staying if not s.condition.unshaped]
         else:
-            reason, wanted = HOMEWARD, [s for s in staying if self._settled(s, now) and not s.condition.starved]
+            sound = (s for s in staying if not (s.condition.starved or s.condition.unshaped))
+            reason, wanted = HOMEWARD, [s for s in sound if self._settled(s, now)]
         if not wanted:
             return False
         successor = wanted[0]
@@ -193,7 +197,7 @@ class Handover:
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at
         cooldown_s = rule.next_cooldown_s(self._cooldown_s, now - self._began_at, doubling=forced and not cooling)
-        planned = not forced or (reason == SWAMPED and not lag_s)
+        planned = not forced or (reason in (SWAMPED, UNSHAPED) and not lag_s)
         unhealthy = lag_s > 0 or not context.condition().healthy
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         request = peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling)

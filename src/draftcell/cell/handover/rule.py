@@ -16,12 +16,13 @@ from draftcell.pool.forecast import STEPS, Loss, wait_s
 from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.peer import Condition
-from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, PROBE_EVERY_S
 
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
 MOVE_TRIPS = 5
+UNSHAPED_S = 2 * PROBE_EVERY_S + ANSWER_S  # by which every standby that lacks the shaper has said so
 QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
 
 
@@ -64,6 +65,7 @@ class Plight(NamedTuple):
     turns_s: float = 0.0  # that its process gives, plus what punctual ticks would cost, if its own work holds it up
     least_room: int = 0  # that shows a successor's verifier to be much quicker, if this one holds the cell up
     second: bool = False  # another of its cells is leaving, which may be enough
+    unshaped: bool = False  # the shaper has long been silent, so no phone can be given a share
 
 
 def failing(own: Plight) -> bool:

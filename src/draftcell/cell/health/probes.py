@@ -8,9 +8,8 @@ from draftcell.ports import Link, Network, Records
 from draftcell.protocol.peer import PreVote
 from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares
+from draftcell.replication.timing import PROBE_EVERY_S
 from draftcell.settings import Fleet
-
-EVERY_S = 4.0  # a shaper's probe that is not answered by the next round has failed
 
 
 class ShaperProbe:
@@ -44,7 +43,7 @@ class Probes:
     def tick(self, now: float, cells: Mapping[int, Cell], fleet: Fleet) -> None:
         if now < self._due_at:
             return
-        self._due_at, before, self.shapers = now + EVERY_S, self.shapers, {}
+        self._due_at, before, self.shapers = now + PROBE_EVERY_S, self.shapers, {}
         for probe in before.values():
             probe.closed("no answer in time")
         for number, cell in cells.items():
@@ -56,6 +55,7 @@ class Probes:
                         context.send(member.name, PreVote(number, 0))
                 if shaper := cell.settings.shaper:
                     failure = before[number].failure if number in before else ""
+                    cell.unshaped_at = now if failure else cell.unshaped_at
                     self.shapers[number] = ShaperProbe(self._network, fleet.url(shaper), number, failure)
         if not self._probing:
             self._probing = True

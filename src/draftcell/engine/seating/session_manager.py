@@ -201,6 +201,8 @@ class SessionManager:
             for seat in self.starts.stuck(now):
                 cached = self._scheduler.placement.cached(seat.number)
                 self._turn_away(seat, Limit.FAILOVER if cached else Limit.PREFILL, now)
+            for seat in self.starts.unshared(now):
+                self._turn_away(seat, Limit.SHAPER, now)
             self._free_stranded(now)
             self.starts.keep_seats()
             for seat in seats.review(now):
@@ -521,6 +523,8 @@ class SessionManager:
         had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
         refusal = self._admission.ask(connection.phone, had_turn, now, staff)
         closed = Limit.MOVE if self._closing else Limit.TURNS if self._engines.full(engine) else None
+        if seat is None and self._seats.table.stuck_s(now):
+            closed = Limit.SHAPER
         while not refusal and (limit := closed or self._guard.lacks(name, request, now, new=True)):
             if closed or not (staff and self._turn_away_newcomer(Limit.STAFF, now)):
                 refusal = full(limit, connection.phone, now, staff=staff)
@@ -761,7 +765,7 @@ class SessionManager:
             return
         # The controller lets no wait reach back beyond the seat's last turn, so asking again keeps one's place.
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
-        start = self.starts.prepare(seat, session, waited_s, resume.position > 0, now)
+        start = self.starts.prepare(seat, session, waited_s, resume.position > 0, new, now)
         self._vacate(seat, now)
         seat.staff = connection.grant.staff
         self._scheduler.expect(seat, session, now, new)

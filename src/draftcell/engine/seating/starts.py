@@ -25,7 +25,7 @@ STUCK_S = 2 * SEAT_KEPT_S  # in which a new session's text has got no nearer to 
 
 class Start(NamedTuple):
     since: float
-    shaper_until: float  # after that, it starts although its share is not known to be in force
+    shaper_until: float  # after that, it starts although its share may not be in force; inf for a newcomer
     least_excused_s: float | None  # of its wait, which is excused whole; None if the 2 s cover all of it
     served_at: float  # in a seat that its phone has left. Those who have waited since before then go first.
 
@@ -48,7 +48,7 @@ class Starts:
         self._look_at, self._moved_at = 0.0, -inf
         self._served_at: dict[str, float] = {}  # by phone, as it last left a seat in mid-reply, which may be freed
 
-    def prepare(self, seat: Seat, session: Session, waited_s: float, resumes: bool, now: float) -> Start:
+    def prepare(self, seat: Seat, session: Session, waited_s: float, resumes: bool, new: bool, now: float) -> Start:
         """Before the seat is vacated. A fault or a move earns a session more time for its first turn here.
 
         A closed link need not be a fault, since a phone replaces one that it only doubts. So a phone that is back
@@ -71,7 +71,7 @@ class Starts:
         shaper_s = RESERVE_S / 2 if expected and resumes else ABSENT_S
         if self._planned and expected and (resumes or waited_s):
             shaper_s = -inf
-        return Start(now - waited_s, now + shaper_s, excused_s, served_at)
+        return Start(now - waited_s, inf if new else now + shaper_s, excused_s, served_at)
 
     def begin(self, seat: Seat, start: Start, now: float) -> None:
         if not self._start(seat, start, now) and seat.session is not None:
@@ -105,6 +105,12 @@ class Starts:
                 stuck.append(self._seats.by_number[number])
                 del self._nearest[key]
         return [seat for seat in stuck if seat in self._starts]
+
+    def unshared(self, now: float) -> list[Seat]:
+        """Newcomers whose shares wait for a shaper that is taking none."""
+        table = self._seats.table
+        starts = self._starts.items() if table.stuck_s(now) else ()
+        return [seat for seat, start in starts if start.shaper_until == inf and seat.share_serial > table.applied]
 
     def keep_seats(self) -> None:
         """Their phones have no reason to speak."""
