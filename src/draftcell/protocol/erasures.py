@@ -1,16 +1,19 @@
-"""The message with which servers pass erasures on, and the sizes of its parts. `sessions.erasures` has the rules."""
+"""The messages about erasures between servers, and the sizes of their parts. `sessions.erasures` has the rules."""
 
 from typing import Annotated
 
 from msgspec import Meta, field
 
 from draftcell.protocol.message import Message
-from draftcell.protocol.ranges import Seconds
+from draftcell.protocol.ranges import Seconds, Serial
 
 OWNER_BYTES, ID_BYTES = 12, 8
 ERASURE_BYTES = OWNER_BYTES + ID_BYTES
 PARTS, SUM_BYTES = 256, 8
 MOST_WANTED = 32  # parts in one message: 250 kB of a set of 100,000
+MOST_AGES = 5000  # in one message
+
+Moment = tuple[Seconds, Seconds]  # by one process's steady clock, and by its date
 
 
 class ErasureNews(Message):
@@ -24,3 +27,17 @@ class ErasureNews(Message):
     def __post_init__(self) -> None:
         if len(self.erasures) % ERASURE_BYTES or len(self.sums) not in (0, PARTS * SUM_BYTES):
             raise ValueError("erasures or their sums have an impossible length")
+
+
+class AskAges(Message):
+    """When did the cell's recent sessions begin (`sessions.births`)?"""
+
+    start: int  # of the asker
+    asked: Moment
+    heard: tuple[int, Serial]  # the start of the process that answered last, and its `count`
+
+
+class Ages(Message):
+    question: AskAges
+    ages_s: dict[bytes, Seconds]  # by session, at most
+    count: Serial

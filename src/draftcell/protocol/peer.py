@@ -10,7 +10,7 @@ from msgspec.structs import astuple
 
 from draftcell.protocol.editions import EditionNews
 from draftcell.protocol.engines import NOBODY, EngineId
-from draftcell.protocol.erasures import ErasureNews
+from draftcell.protocol.erasures import Ages, AskAges, ErasureNews
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.message import Message
 from draftcell.protocol.phone import Count, Finish, Request, Resume
@@ -323,6 +323,7 @@ class Filled(Step):
     yielded: list[bytes] = []  # sessions of which it held another text, and has given that up
     kept: list[bytes] = []  # and those whose text there has won, so that the primary must fetch it
     losers: list[Piece] = []  # the texts that it gave up (`sessions.other_texts`)
+    clocks: dict[Line, Second] = {}  # of those pieces' lines, which its merges may have made since `Holdings`
 
 
 class Write(Step):
@@ -463,6 +464,7 @@ class Fetched(Message):
     verifiers: list[str] = []  # a few servers that have the session's engine
     left: Departure | None = None  # the reply has been handed on, so the asker must follow it
     untaken: bool = False  # this cell never took it `after` that departure, and now never will
+    age_s: Seconds | None = None  # of the session, at most (`sessions.births`)
 
 
 class Taken(Message):
@@ -495,6 +497,8 @@ PeerMessage = (
     | Reminder
     | AboutLending
     | ErasureNews
+    | AskAges
+    | Ages
     | EditionNews
 )
 
