@@ -87,6 +87,7 @@ class Compaction(NamedTuple):
     rotate: bool = False  # a new log begins with this write
     trim: bool = False  # the cell's older logs are deleted
     empties: bool = False  # its last session goes, so nothing that was written before is needed
+    held: tuple[bytes, ...] = ()  # live sessions, whose latest stamps may not be on the disk yet
 
 
 Totals = dict[int, tuple[int, int]]  # by stamp: how many sessions have it, and the sum of their checksums

@@ -125,13 +125,12 @@ def test_the_copy_is_stalled_until_there_is_room_and_then_goes_on(crashed, monke
     assert reopened(crashed) == WHOLE | {piece(999).session: piece(999)}
 
 
-KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-disk-keeps-expired-text.md")
 LATER = [piece(999, touched=700, prompt="later")]
 
 
 @pytest.mark.parametrize(
     ("most_bytes", "live"),
-    [(resource.RLIM_INFINITY, []), (NO_ROOM_AT_ALL, []), pytest.param(NO_ROOM_AT_ALL, LATER, marks=KEPT)],
+    [(resource.RLIM_INFINITY, []), (NO_ROOM_AT_ALL, []), (NO_ROOM_AT_ALL, LATER)],
 )
 def test_expired_text_leaves_the_files(crashed, most_bytes, live):
     async def run():
@@ -147,6 +146,31 @@ def test_expired_text_leaves_the_files(crashed, most_bytes, live):
                 return b"<prompt " in files_bytes(crashed)
 
     assert not asyncio.run(run())
+
+
+@pytest.mark.parametrize("used_again", [False, True])
+def test_a_disk_that_has_long_been_full_deletes_each_span_that_expires_and_no_live_session(tmp_path, used_again):
+    old, older = piece(1, touched=100, prompt="<old>"), piece(2, prompt="<older>")
+
+    async def run():
+        async with opened(tmp_path) as (_, copy):
+            for each in older, old, *LATER:
+                take(copy, each)
+                await synced(copy)
+            with full():
+                copy.stall()
+                copy.save([copy.table.touch(copy.table.get(old.session))] if used_again else [])
+                expire(copy, 600)
+                copy.save([])
+                async with asyncio.timeout(30):
+                    while list(tmp_path.glob("cell-0/*-0-60-*")):
+                        await asyncio.sleep(0.01)
+                on_disk = SessionLog(0, disk := WaitingDisk(tmp_path), RealClock(), disk.load()[0], 900)
+                assert everything(on_disk).keys() >= everything(copy).keys()
+            return everything(copy)
+
+    assert len(live := asyncio.run(run())) == 1 + used_again
+    assert reopened(tmp_path) == live
 
 
 def test_a_copy_that_was_deleted_for_lack_of_room_is_not_whole_and_fills_again(crashed):

@@ -1,7 +1,8 @@
 """A standby expires what it was given below its own mark."""
 
+import pytest
 from msgspec.structs import replace
-from sim.test_expiry_by_line import ask_and_leave, resumable
+from sim.test_expiry_by_line import QUIET, ask_and_leave, resumable
 from simulated import running
 
 
@@ -22,3 +23,15 @@ def test_a_standby_with_a_later_mark_does_not_keep_what_an_older_primary_fills_i
     sim.run_until(lambda: sim.serving() and sim.primary() is other, 5, "a recovery")
     sim.run_until(sim.at_home, 10, "the return home")
     assert not resumable(sim)
+
+
+@pytest.mark.parametrize("store_down_s", [0, 5, 40])
+def test_a_standby_whose_disk_fills_as_it_runs_hears_what_has_expired(store_down_s):
+    sim = running(QUIET, retention_s=15)
+    ask_and_leave(sim)
+    sim.faults.inject("full_disk", standby := sim.machines["s2"])
+    heal = sim.store.cut_off(None)
+    sim.run_for(store_down_s)
+    heal()
+    sim.run_for(40 - store_down_s)
+    assert not standby.node.copies[0].table

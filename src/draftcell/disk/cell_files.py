@@ -174,6 +174,17 @@ class CellFiles:
         self._logs, self.segments, self.untidy = [], [], True
         self.tidy()
 
+    def drop_expired(self, waiting: Compaction) -> None:
+        """Delete the segments with no live session. A start before the next write finds the copy not whole."""
+        held = list({*map(index.key, waiting.held)})
+        for segment in self.segments:
+            if segment.until <= _mark(segment, waiting.archive) and not index.with_keys(segment.rows, held):
+                self.segments, self.untidy = [each for each in self.segments if each is not segment], True
+                self._leftovers += [file.path for file in segment.files]
+                self._unlinked += segment.files
+                for file in segment.files:
+                    file.path.unlink(missing_ok=True)
+
     def for_writer(self, entries: list[bytes]) -> tuple[bytes, bytes] | None:
         """The frames, and a request for the writer process to append them. None if this write needs `commit`."""
         if self.untidy or not (self._logs and entries):
@@ -298,8 +309,7 @@ class CellFiles:
         removed = {*latest, *change.removed}
         kept = {}
         for segment in [] if change.clear else self.segments:
-            mark = stamp_of(line := line_of(segment.since), change.marks.get(line, 0))
-            if segment.until > mark:
+            if segment.until > (mark := _mark(segment, change)):
                 kept[segment] = segment.write(removed, mark, added.get(segment, []))
         return kept
 
@@ -345,6 +355,10 @@ class CellFiles:
             found = ((path, look(path)) for path in self._listed() if path in ours or path not in self._leftovers)
             return [path for path, it in found if it is not None and (it.st_dev, it.st_ino) != ours.get(path)]
         return []
+
+
+def _mark(segment: Segment, change: ArchiveChange) -> int:
+    return stamp_of(line := line_of(segment.since), change.marks.get(line, 0))
 
 
 def _note(number: int, end: int) -> bytes:

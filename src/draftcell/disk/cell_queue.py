@@ -206,13 +206,17 @@ class CellQueue:
         return True
 
     def _delete_ahead(self) -> None:
-        """If a waiting write leaves no session, the text goes now, and the writes before it are never made."""
+        """Delete the files that the waiting writes would. Those before one that leaves no session are never made."""
+        if self.files.unread:
+            return
         waiting = self._waiting.copy()
         emptying = [at for at, write in enumerate(waiting) if write.compaction and write.compaction.empties]
-        if emptying and not self.files.unread:
+        if emptying:
             for at in range(emptying[-1]):
                 self._waiting[at] = waiting[at]._replace(entries=[], compaction=None)
             self.files.abandon()
+        elif compactions := [write.compaction for write in waiting if write.compaction]:
+            self.files.drop_expired(compactions[-1])
 
     def _commit_all(self) -> None:
         self._mend()

@@ -16,7 +16,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
-from draftcell.replication.timing import ABSENT_S
+from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions.waits import standing
 
 Leading = peer.Lead | peer.Write
@@ -32,7 +32,7 @@ class Replica:
         self.election: Election | None = None
         self._serve = serve
         self._end = end
-        self._handover_until = 0.0
+        self._handover_until = self._ask_marks_at = 0.0
         self._closed = False
 
     @property
@@ -99,6 +99,9 @@ class Replica:
             role.tick(now)
             return
         role.silence.tick(elapsed_s)
+        if now >= self._ask_marks_at and (primary := self._unheeded_primary(now)):
+            self._ask_marks_at = now + AUDIT_S
+            self.context.send(primary.name, peer.PreVote(self.context.cell, 0))
         # A spare that is still being called needs an election too, which tells it when what it keeps has expired.
         ageing = self.spare and (self.context.copy.table or self.context.former())
         if not role.lost and now >= self._handover_until and not ageing:
@@ -135,6 +138,8 @@ class Replica:
                 self.election.asked(message, self.context.clock.time())
         elif isinstance(message, Witness) and isinstance(role, Primary):
             role.witnessed(sender, message)
+        elif isinstance(message, Witness) and self._is_the_marks(sender, message):
+            self._take_marks(message)
         elif isinstance(message, Witness) and self.election is not None:
             if isinstance(role, Standby) and message.known and message.known.primary == sender:
                 role.dismissed_in = message.known.epoch * message.dismisses
@@ -158,10 +163,25 @@ class Replica:
             awaited = any(wait.position and copy.table.get(wait.session) for wait in standing(theirs.waits))
             if not awaited and copy.outlived(theirs, unneeded_s):
                 role.discard()
-            else:  # it takes only the lines that it needs, since it has had no part in the others
-                needed = {*copy.table.lines, *(wait.line for wait in theirs.waits)}
-                copy.meet({line: each for line, each in theirs.lines.items() if line in needed}, theirs.waits)
-                copy.save([])
+            else:
+                self._take_marks(theirs)
+
+    def _take_marks(self, theirs: Witness) -> None:
+        """Of only the lines that it needs, since it has had no part in the others."""
+        copy = self.context.copy
+        needed = {*copy.table.lines, *(wait.line for wait in theirs.waits)}
+        copy.meet({line: each for line, each in theirs.lines.items() if line in needed}, theirs.waits)
+        copy.save([])
+
+    def _unheeded_primary(self, now: float) -> Member | None:
+        """One that it was in step with until its disk stalled, and that cannot unlist it. It misses the marks."""
+        role, copy = self.role, self.context.copy
+        if copy.stalled_s(now) <= GIVE_UP_S or isinstance(role, Primary) or role.lost or self.spare or not copy.table:
+            return None
+        return copy.record.primary if copy.record and copy.record.epoch == copy.in_step_epoch else None
+
+    def _is_the_marks(self, sender: Member, theirs: Witness) -> bool:
+        return not (theirs.poll or theirs.lost) and sender == self._unheeded_primary(self.context.clock.time())
 
     def _from_primary(self, sender: Member, message: peer.FromPrimary) -> None:
         context = self.context

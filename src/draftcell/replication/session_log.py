@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from draftcell.ports import ArchiveChange, Clock, Compaction, Disk, Stored
 from draftcell.protocol.limits import SEAT_KEPT_S
 from draftcell.protocol.peer import (
+    STALLED_S,
     Head,
     Lines,
     Piece,
@@ -82,6 +83,7 @@ class SessionLog:
         intact = self._replay(stored)
         self._had_text = bool(self.table)  # since the files were last left with none
         self._standing, self._purged_marks = self._standing_now(), self.table.marks
+        self._log_second = lines.second_of(self.table.clock)  # when the log began
         if not intact:  # it is an old disk, and the next log leaves the damage behind
             self.whole, self._purge = False, True
         if erasures and (stored.entries or self.table):  # the last process may have ended before it had purged them all
@@ -110,9 +112,13 @@ class SessionLog:
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
-        if self.table.marks is not self._purged_marks:
+        if risen := self.table.marks is not self._purged_marks:
             self._purge, self._purged_marks = True, self.table.marks
-        if not self._compactions and self._compaction_due():
+        self._log_second = min(self._log_second, second := lines.second_of(self.table.clock))
+        if second > self._log_second + lines.span_s(self.retention_s) + LIVE_S and self._had_text:
+            self._purge = True  # a full disk deletes whole files, so none may mix sessions that expire far apart
+        stalled = risen and self._had_text and self.stalled_s(self._clock.time()) > STALLED_S  # it can still delete
+        if stalled or (not self._compactions and self._compaction_due()):
             self._compact(pieces)
         elif pieces or self._standing_now() != self._standing:
             written = self._encode(pieces)
@@ -307,7 +313,7 @@ class SessionLog:
             self._logged = {name: head for name, head in self._logged.items() if name in table.sessions}
             self._to_rewrite, self._logged_texts = dict.fromkeys(self._logged), {}
             self._scrub, self._purge = self._purge, False
-            self._log_bytes = self._rewritten_bytes = 0
+            self._log_bytes, self._rewritten_bytes, self._log_second = 0, 0, lines.second_of(table.clock)
         resting, room_bytes = self._archive_resting(room_bytes)
         gone = [session.id for session in (*erased, *resting)]
         for session_id in gone:
@@ -320,7 +326,8 @@ class SessionLog:
         rewriting = self._purge or self._to_rewrite is not None
         if empties := rotate and trim and self._had_text and not table:
             self._had_text = False
-        compaction = Compaction(table.archive.take_change(self.retention_s, clear), rotate, trim, empties)
+        change = table.archive.take_change(self.retention_s, clear)
+        compaction = Compaction(change, rotate, trim, empties, tuple(table.sessions))
         logged = self._encode([*rewritten, *pieces], gone, rewriting)
         self._compactions += 1
         self._begin_write()
