@@ -173,3 +173,14 @@ def test_a_session_that_moves_to_the_present_line_between_two_pages_is_still_tak
 
     exchange(ours, theirs, gives=False, meanwhile=restamp)
     assert {len(session.tokens) for session in ours.sessions.values()} == {8}
+
+
+def test_a_stamp_that_the_other_copy_has_joined_since_its_holdings_keeps_its_age():
+    now, first, second = stamp_of(3, 0), piece(1, 2, stamp_of(1, 5)), piece(1, 4, stamp_of(2, 5))
+    ours, theirs, attempt = table_of([first], now), table_of([second], now), begun()
+    for table in ours, theirs:
+        table.meet({1: (40, 0), 2: (20, 0)})
+    attempt.compared(catch_up.holdings(theirs, True, attempt.compare(0, ours)), ours)
+    theirs.merge(first)  # from a write
+    attempt.take(catch_up.filled(theirs, attempt.next_step(0, ours, 0.0)), ours)
+    assert ours.age_s(ours.get(first.session).touched) == 15

@@ -62,6 +62,13 @@ def wanted_pieces(table: Table, fill: Fill) -> list[Piece]:
     return pieces
 
 
+def filled(table: Table, fill: Fill) -> Filled:
+    """A stamp whose line the primary lacks has no age there, and would count as fresh."""
+    pieces = wanted_pieces(table, fill)
+    joint = sorted({lines.line_of(piece.touched) for piece in pieces} & table.joint_lines)
+    return Filled(fill.cell, fill.epoch, fill.sync, pieces, clocks={line: table.lines[line][0] for line in joint})
+
+
 class CatchUp:
     """The primary's side of one attempt. It owns the page in hand, and the size of the next chunk."""
 
@@ -111,6 +118,8 @@ class CatchUp:
     def take(self, filled: Filled, table: Table) -> Adopted:
         """Merge the answer to a Fill. A session on which the two copies cannot yet agree is mended again."""
         adopted, losers = Adopted([], []), list(filled.losers)
+        table.meet({line: (clock, 0) for line, clock in filled.clocks.items()})
+        table.joint_lines.update(filled.clocks)
         for session_id in filled.yielded:
             self._differed(session_id, "this server's text is kept")
         self._unjoined.update(filled.kept)

@@ -191,8 +191,7 @@ class Standby:
             return False
         kept = [piece.session for piece in differing if table.contradicts(piece)]
         yielded = [piece.session for piece in wavering if piece.session not in kept]
-        extras = catch_up.wanted_pieces(table, fill)
-        filled = peer.Filled(fill.cell, fill.epoch, fill.sync, extras, yielded, kept, losers)
+        filled = replace(catch_up.filled(table, fill), yielded=yielded, kept=kept, losers=losers)
         self._reply(sender, merged + losers, filled)
         return True
 
