@@ -1,11 +1,14 @@
 """An erasure that a cell hears of late spares the replies that provably began after it."""
 
+from types import SimpleNamespace
+
 import pytest
 from sim.test_erasures_spread import put
 from sim.test_expiry_by_line import QUIET, holders
 from simulated import LONG, Probe, running, stored, target
 
 from draftcell.protocol import phone as wire
+from draftcell.sessions.births import Births
 from draftcell.sessions.erasures import owner
 
 ERASURE = owner("probe") + bytes(8)
@@ -75,11 +78,35 @@ def test_an_erasure_of_no_known_age_wins():
     assert holders(sim, EARLIER) == holders(sim, LATER) == []
 
 
+@pytest.mark.parametrize("site", [False, True])
+@pytest.mark.parametrize("returns_after_s", [None, 0, 12])
+def test_a_later_reply_is_spared_although_its_primary_has_restarted(site, returns_after_s):
+    sim, heal = erased_during_a_cut(site)
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    start = sim.faults.inject("kill", sim.machines["s0"])
+    first, second = (heal, start) if returns_after_s is None else (start, heal)
+    first()
+    sim.run_for(10 if returns_after_s is None else returns_after_s)
+    second()
+    sim.run_for(15)
+    sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    assert holders(sim, EARLIER) == []
+    assert stored(sim, LATER) == shown and len(holders(sim, LATER)) >= 3
+
+
+def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
+    births = Births(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
+    asked, clock.time = births.now(), lambda: 160.0
+    births.hear({b"session": 9.0}, asked)
+    assert births.age_s(b"session") == 70
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
-def test_a_later_reply_is_spared_although_its_primary_has_restarted():
+def test_a_later_reply_is_spared_although_every_server_has_restarted():
     sim, heal = erased_during_a_cut()
     sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
-    sim.faults.inject("kill")()
+    sim.faults.inject("power_cut")()
     heal()
     sim.run_for(15)
     assert holders(sim, LATER)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from draftcell import __version__
 from draftcell.cell.cell import Cell
 from draftcell.cell.editions import EditionLinks
+from draftcell.cell.erasures.ages import AgeExchange
 from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
 from draftcell.cell.erasures.store import ErasureStore
@@ -42,6 +43,7 @@ from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import Engine
+from draftcell.protocol.erasures import Ages, AskAges
 from draftcell.protocol.greeting import VERSION, Greeting
 from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Rank, Warm
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
@@ -97,6 +99,7 @@ class Node:
         greeting.workers, greeting.worker = worker
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
         self._erasure_links = ErasureLinks(self.erasures, self._peers)
+        self._ages = AgeExchange(self.me, self.copies, self.records, self._send)
         self.editions = EditionLinks(self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
@@ -335,6 +338,7 @@ class Node:
         self._peers.tick(now, elapsed_s)
         self._erasure_links.tick(now)
         self.records.tick(now)
+        self._ages.tick(now)
         self._sought.tick(now, self.resources.fleet.retention_s)
         self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.cells, self.resources.fleet)
@@ -434,6 +438,8 @@ class Node:
             stock.leaving_s = 0.0 if resources.shortage.starved else stock.leaving_s
             self._send(sender.name, stock)
             resources.loop.wake()
+        elif isinstance(message, AskAges | Ages):
+            self._ages.receive(sender, message)
         elif isinstance(message, Foresee):
             resources.prefill.ahead.add(message.request, Rank(message.rank), self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:

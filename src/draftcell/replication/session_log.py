@@ -32,6 +32,7 @@ from draftcell.protocol.peer import (
 from draftcell.replication.log_format import Absent, Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
+from draftcell.sessions.births import Births
 from draftcell.sessions.erasures import Erasures, owners
 from draftcell.sessions.session import TOKEN_BYTES, Session, version_of
 from draftcell.sessions.table import Table
@@ -52,7 +53,8 @@ class SessionLog:
     def __init__(
         self, cell: int, disk: Disk, clock: Clock, stored: Stored, retention_s: int, erasures: Erasures | None = None
     ) -> None:
-        self.table = Table(disk.archive(cell), erasures)
+        self.births = Births(clock)
+        self.table = Table(disk.archive(cell), erasures, self.births)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self._spoilt = False
@@ -162,7 +164,9 @@ class SessionLog:
         """An erasure of these owners has become known. Returns the sessions that go."""
         gone, self._purge = self.table.erase(names), True
         self._compact([], erased=gone)
-        return gone
+        if later := [each.piece(0) for each in gone if self.births.spare(self.table.erasures, each.head.phone, each)]:
+            self.save(list(filter(self.table.merge, later)))  # they began after it, and so come back naming it
+        return [session for session in gone if session.id not in self.table.sessions]
 
     def outlived(self, theirs: Witness, unneeded_s: float) -> bool:
         """Whether a cell that is served without this copy has expired all of it.

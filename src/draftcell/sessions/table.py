@@ -17,6 +17,7 @@ from draftcell.protocol.peer import OPERATOR, Head, Lines, Piece, Retention, Ver
 from draftcell.protocol.phone import Finish
 from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
+from draftcell.sessions.births import Births
 from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE, Session, version_of
@@ -32,7 +33,9 @@ class Table:
     and change it later.
     """
 
-    def __init__(self, reader: ArchiveReader | None = None, erasures: Erasures | None = None) -> None:
+    def __init__(
+        self, reader: ArchiveReader | None = None, erasures: Erasures | None = None, births: Births | None = None
+    ) -> None:
         self.sessions: dict[bytes, Session] = {}  # only those that have changed lately
         self.archive = Archive(reader)
         self.clock = lines.stamp_of(lines.NO_LINE, 0)  # the present second, in the line of its last primary
@@ -42,6 +45,7 @@ class Table:
         self.joint_lines: set[int] = set()  # that this process's merges have made, and nobody has served in
         self.cleared: dict[bytes, int] = {}  # by session: a stamp. It is never saved (`replication.doubt`).
         self.erasures = Erasures() if erasures is None else erasures  # the server's
+        self.births = births
         self.dropped_rows: set[bytes] = set()  # that the disk may still show
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
 
@@ -118,7 +122,7 @@ class Table:
         session = session or self.hold(piece.session)
         if (head := session.head if session else piece.head) is None:
             return False
-        if self.erased(head.phone, piece):
+        if self.erased(head.phone, piece) and not (session and self._spared_with(session, piece)):
             return True
         if session is None:
             if not piece.start:
@@ -277,6 +281,12 @@ class Table:
             if session.archived != session.version:
                 self.sessions[session.id] = session
         return list(self.sessions.values())
+
+    def _spared_with(self, session: Session, piece: Piece) -> bool:
+        """The piece goes on with a copy that was spared, and its sender had yet to hear of the erasure."""
+        if not self.births or piece.rank != session.rank:
+            return False
+        return self.births.spare(self.erasures, session.head.phone, piece)
 
     def _awaited(self, name: bytes) -> Session | None:
         if name != waits.LATEST_NOTICE:

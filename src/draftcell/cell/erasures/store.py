@@ -31,7 +31,8 @@ class ErasureStore(Records):
 
     def __init__(self, erasures: Erasures, store: RecordsAndErasures, clock: Clock, phase: int) -> None:
         """`phase` differs between servers, so that they do not all do the same work."""
-        self.read_at = -inf
+        self.read_at = self.answered_at = -inf
+        self.failing = False  # its last read did
         self._erasures = erasures
         self._store = store
         self._clock = clock
@@ -49,13 +50,17 @@ class ErasureStore(Records):
         def answered(reading: Reading) -> None:
             self._erasures.add(erasures_in_record(cell, reading.value))
             now, self._sums = self._clock.time(), reading.erasure_sums
-            self._last_sums = self._sums
+            self._last_sums, self.answered_at, self.failing = self._sums, now, False
             self._held.append(Held(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
             self.tick(now)
 
+        def unanswered(reason: str) -> None:
+            self.failing = True
+            failed(reason)
+
         self.read_at = self._clock.time()
         self._look_at = self.read_at + LOOK_EVERY_S
-        self._store.read(cell, answered, failed)
+        self._store.read(cell, answered, unanswered)
 
     def swap(
         self, cell: int, old: Reading, new: bytes, done: Callable[[bool], object], failed: Callable[[str], object]
