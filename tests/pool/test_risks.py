@@ -79,3 +79,8 @@ def test_which_helpers_hold_more_than_their_loss_has_time_for(pool, unfit):
 def test_only_a_narrow_pool_that_has_lost_nobody_prepares_for_an_heirs_loss(servers, keys, count):
     pool = snapshot(servers, [200] * 50, **keys)
     assert len(risks.heirs_lost(pool, pool.lenders)) == count
+
+
+def test_a_prefix_that_only_newcomers_share_counts_once_one_of_them_is_admitted():
+    risk = failover(snapshot(3, [100] * 20, prefixes=[0, 1000, 1000], new_prefixes=np.array([0, 1000, 1000])))
+    assert (risk.prefill_s, risk.admitting(0).prefill_s) == pytest.approx((1, 2), abs=0.01)

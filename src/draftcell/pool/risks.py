@@ -101,7 +101,8 @@ class Risk:
             tokens = pool.whole[pool.admitted].sum() + sum(self.newcomers)
             return float(tokens / prefill_rate(pool.speeds[HOME], self.inherited, full=True)) * (self.inherited > 0)
         lack, rates = self.lack, self.rates[heirs]
-        tokens, start_s = lack.tokens + sum(self.newcomers), pool.prefixes[heirs] / rates
+        prefixes = pool.prefixes if self.newcomers else pool.prefixes - pool.new_prefixes
+        tokens, start_s = lack.tokens + sum(self.newcomers), prefixes[heirs] / rates
         order = start_s.argsort()
         together_s = ((tokens + (start_s * rates)[order].cumsum()) / rates[order].cumsum()).min()
         longest_s = (start_s + max((lack.longest, *self.newcomers)) / rates).min()

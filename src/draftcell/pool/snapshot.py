@@ -63,6 +63,7 @@ class Snapshot:
     caches: bool  # the verifiers have them
     least_room: float = 0.0  # that any text takes, if the engine limits its sequences
     me: str = ""  # the primary's name
+    new_prefixes: Floats | float = 0.0  # of `prefixes`, the tokens that no admitted session begins with
 
     def __post_init__(self) -> None:
         stocks = self.stocks

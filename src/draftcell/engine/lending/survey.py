@@ -1,10 +1,11 @@
 """Reading a cell's placement and its helpers' answers into a snapshot of the pool."""
 
 from collections import Counter
+from itertools import compress
 
 import numpy as np
 
-from draftcell.control.estimates.crowd import Flags
+from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.engine.lending.helpers import Helper
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.prefill.text import CachedText, Entry
@@ -55,20 +56,21 @@ class Survey:
 
         rows = np.full(max((int(placement.host.max()), *(helper.number for helper in helpers))) + 2, NOWHERE)
         rows[[HOME, *(helper.number for helper in helpers)]] = np.arange(len(stocks))
-        waited_s, left_s = placement.times_s(seats, now)
+        (waited_s, left_s), admitted = placement.times_s(seats, now), ~placement.unadmitted[seats]
+        in_use = {part for parent in set(compress(parents, admitted.tolist())) for part in shared[parent]}
         self.pool = Snapshot(
             around,
             [helper.name for helper in helpers],
             stocks,
             trips_s=np.array([0.0, *(helper.round_trip_s for helper in helpers)]),
-            prefixes=np.array([sum(p.tokens for p in self._common if p.key not in held) for held in self._held], float),
+            prefixes=self._lacked(self._common),
             idle=np.array([False, *(helper.idle for helper in helpers)]),
             claimed=np.array([False, *(helper.claim + helper.hope > 0 for helper in helpers)]),
             successor=successor,
             host=rows[placement.host[seats]],
             whole=whole,
             to_come=longest - self.reply,
-            admitted=~placement.unadmitted[seats],
+            admitted=admitted,
             served=(placement.ready | placement.hosted)[seats],
             suspect=np.isin(seats, placement.suspects()),
             moments=((seats + 1) * 2**0.5 % 1).astype(float),
@@ -84,7 +86,11 @@ class Survey:
             caches=placement.prefill.needed,
             least_room=placement.prefill.budget.key_tokens,
             me=placement.me,
+            new_prefixes=self._lacked(self._common - in_use),
         )
+
+    def _lacked(self, parts: set[Entry]) -> Floats:
+        return np.array([sum(part.tokens for part in parts if part.key not in held) for held in self._held], float)
 
     def own_tokens(self, text: CachedText) -> int:
         """Of its prompt, less the parts that several texts share."""
