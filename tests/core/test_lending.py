@@ -96,3 +96,13 @@ def test_a_text_that_lacks_only_a_short_prefix_is_prefilled_at_once_though_nobod
     assert desk.begin(lent)().verdicts == [([], Finish.NOT_YET)]
     assert desk.prefill.queue.take(Rank.URGENT, 100, 8, Space(desk.world.now, 8, 1000))
     assert not desk.lender.texts.cells[0].texts[b"a"].missing()
+
+
+@pytest.mark.parametrize("planned", [False, True])
+def test_what_a_cell_counts_on_stands_until_its_new_primary_has_a_plan(planned):
+    desk = Desk()
+    desk.lender.stock(Warm(0, 1, [], [], 300, False, 1), 0, True, False)
+    desk.begin(excerpt(REPLY, 0, 10))()
+    desk.lender.stock(Warm(0, 2, [], [], 0, False, planned=planned), 0, True, False)
+    kept = desk.lender.texts.live(desk.world.now), desk.lender.hosted, desk.prefill.budget.owed(1, desk.world.now)
+    assert kept == ((0, 0, 0) if planned else (1, 1, 300))

@@ -73,6 +73,7 @@ class Warm(Message):
     brief: bool = False  # the cell is about to move, and its next turns must find no long batch running
     hope: Amount = 0  # what it would claim besides, for a text that it has refused
     brings: dict[str, Amount] = {}  # by server: the cache that its loss would take there, for this cell's texts alone
+    planned: bool = True  # until a new primary has made a plan, what the last one counted on stands
 
 
 class Foresee(Message):

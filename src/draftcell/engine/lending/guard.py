@@ -254,6 +254,7 @@ class Guard:
         if not (placement.prefill.needed or busy or (around.lenders and crowded)):
             helpers.follow([], now)  # with no caches, a verifier that has the turns needs no pool
             self._latest, self.inheritable_at, helpers.changed, placement.homeless = None, inf, False, False
+            helpers.planned = True
             return
         hosts = [helpers.numbered[number].name for number in set(placement.host[placement.host > HOME].tolist())]
         helpers.follow([*around.standbys, *around.lenders, *hosts], now)
@@ -269,6 +270,7 @@ class Guard:
         if homeless:
             budget.refresh(now)
         self._tell_helpers(survey, plan, now)
+        helpers.planned = True
         self._confirm(survey, plan)
         self._limit_admission(around, plan, now)
 
@@ -296,7 +298,7 @@ class Guard:
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats], helper.outrun = lendable[row], row in plan.outrun
             sessions = int(np.count_nonzero(placement.host == helper.number))
-            if (helper.sessions and not sessions) or helper.cold != plan.slow[row]:
+            if (helper.sessions and not sessions) or helper.cold != plan.slow[row] or not self._helpers.planned:
                 helper.poll_at = now  # it may be waiting to stop, or about to stand for election
             helper.sessions, helper.cold = sessions, bool(plan.slow[row])
         placement.invited = list(compress(survey.helpers, plan.invited[1:]))

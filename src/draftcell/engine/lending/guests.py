@@ -83,10 +83,11 @@ class GuestTexts:
         guest, queue = self.cells[warm.cell], self._queue
         if warm.poll < guest.poll:
             return {}  # from a deposed primary
-        if warm.sessions == 0 and guest.sessions:
+        sessions = warm.sessions if warm.planned else max(warm.sessions, guest.sessions)
+        if sessions == 0 and guest.sessions:
             for kept in guest.texts.values():
                 kept.live_until = 0.0
-        guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, warm.sessions
+        guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, sessions
         self.count_on(warm.cell, warm.kept, now)
         for session in warm.forget:
             self.forget(warm.cell, session, now)

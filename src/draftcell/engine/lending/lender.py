@@ -122,7 +122,7 @@ class Lender:
 
     def stock(self, warm: Warm, sessions: int, working: bool, leaving: bool) -> Stock:
         """Take a primary's orders, and say what is held for it. `sessions` are those of this server's own cells."""
-        spoken_for = self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm)
+        spoken_for = self._prefill.budget.claim(warm.cell, warm.claim, self._clock.time(), warm) if warm.planned else {}
         if warm.brief:
             self._prefill.pace.be_brief(self._clock.time())
         texts = self.texts.warm(warm, self._clock.time())

@@ -195,12 +195,13 @@ class Placement:
         if helper is None:
             self.bring_home(seat)
             return
+        orphan = self.host[seat] == NOWHERE  # its turn goes at once, as a cache may drop a text until it checks it
         self._unhost(seat, helper.number)
         if seat in self.on_trial:
             self.on_trial[seat] = helper
         helper.sessions += 1
         self._helpers.changed |= not helper.up
-        self.hosted[seat], self.unserved[seat] = cached or not self.prefill.needed, not cached
+        self.hosted[seat], self.unserved[seat] = cached or not self.prefill.needed, orphan or not cached
         if not self.hosted[seat]:
             helper.order(seat, len(text.tokens), self._rank(seat), text.deadline)
 
