@@ -18,7 +18,7 @@ from draftcell.settings import ModelSettings
 from draftcell.verifier.messages import Demand, Row, Slice
 from draftcell.verifier.owner import Owner
 from draftcell.verifier.shared import Facts
-from draftcell.verifier.shares import cache_shares, prefill_speedup, round_batches, time_shares
+from draftcell.verifier.shares import cache_shares, prefill_speedup, rest_s, round_batches, time_shares
 
 PREFIX = ("Be brief. " * 20,)
 
@@ -275,3 +275,27 @@ def test_a_worker_is_told_all_that_a_verifier_declares():
 def test_a_worker_with_no_reply_gets_room_before_a_crowd_unless_it_wants_over_half(wanted, rooms):
     demands = [Demand(8, 0, 0, (500, 500, 900), False, 40), Demand(0, 0, 0, (0, 0, wanted), False, 1)]
     assert cache_shares(demands, 1000) == rooms
+
+
+@pytest.mark.parametrize(
+    ("ranks", "bears", "shares"),
+    [
+        ((Rank.NEW, Rank.NEW), 1, [0.5, 0.5]),
+        ((Rank.NEW, Rank.NEW), 0, [0.1, 0.9]),
+        ((Rank.URGENT, Rank.NEW), 1, [0.55, 0.45]),
+        ((Rank.URGENT, Rank.URGENT), 1, [0.1, 0.9]),
+        ((Rank.NEEDED, Rank.NEW), 1, [0.05, 0.95]),
+        ((Rank.NEEDED, Rank.NEEDED), 1, [0.1, 0.9]),
+    ],
+)
+def test_time_for_prefill_goes_to_the_most_pressing_text_whichever_worker_has_it(ranks, bears, shares):
+    demands, before = [Demand(prefill=1, bears=bears, rank=rank) for rank in ranks], [0.1, 0.9]
+    assert [before[n] * prefill_speedup(demands, n, before) for n in range(2)] == pytest.approx(shares)
+
+
+@pytest.mark.parametrize(
+    ("behind", "excess", "seconds"),
+    [((0, 1), 5, 0.15), ((0, 1), 50, 0.3), ((0, 1), 1, 0), ((0, 0), 5, 0), ((1, 1), 5, 0)],
+)
+def test_a_worker_whose_slices_exceed_its_share_gives_way_to_one_that_is_behind(behind, excess, seconds):
+    assert rest_s([Demand(behind=bool(each)) for each in behind], 0, excess, 0.03) == pytest.approx(seconds)

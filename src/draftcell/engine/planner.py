@@ -19,7 +19,7 @@ from draftcell.engine.seating.capacity import MARGIN_S
 from draftcell.models.base import NO_LIMIT, Job, Verifier
 from draftcell.pool.forecast import MOVE_S, may_host
 from draftcell.protocol.lending import Rank
-from draftcell.replication.timing import TICK_S
+from draftcell.replication.timing import LATE_S, TICK_S
 
 SMALLEST_CELL = 1 / 8  # of a batch, that a cell counts as, so that a few phones need not wait out a crowd's whole round
 MOST_OWED = 2.0  # rounds
@@ -90,6 +90,9 @@ class BatchPlanner:
         line = Line([*left_s, lender.left_s(now)] if lender.due else left_s, starts_at - now, cost.max_batch * queued)
         checks_s = cost.batch_s(0 if recovering else self._drafted)
         top_ups = sum(cell.placement.with_checks for cell in cells)
+        urgent = bool(prefill.queue.waiting[Rank.URGENT])
+        if pace.squeezed and (urgent or line.spare_s(cost.max_batch, checks_s, paced=False) < LATE_S):
+            pace.behind_until = now + LATE_S
 
         slots, spare_s = self._for_prefill(line, texts, wanted + lender.due, checks_s)
         if slots and cost.max_batch == 1:
@@ -97,7 +100,6 @@ class BatchPlanner:
                 return jobs, [], [NOBODY] * len(cells)
             slots = 0
         backlog_s += top_ups * cost.prefill_token_s
-        urgent = bool(prefill.queue.waiting[Rank.URGENT])
         due = line.due(max(space.slots - slots, 1), checks_s, pace.chunk_s, backlog_s, urgent)[: len(cells)]
         owed = sum(map(len, due))
         bare = recovering or any(cell.deadlines.outgrown for cell in cells)
@@ -191,7 +193,7 @@ class BatchPlanner:
         for rank in PRESSING if slots > 0 else ():
             if queue.waiting[rank]:
                 jobs += queue.take(rank, tokens - sum(job.prefill for job in jobs), slots - len(jobs), space, sharing)
-        pace.spare_s = spare_s - pace.queued_s(sum(job.prefill for job in jobs))
+        pace.allowed_s, pace.spare_s = spare_s, spare_s - pace.queued_s(sum(job.prefill for job in jobs))
         return jobs
 
     def _turns(

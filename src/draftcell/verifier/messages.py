@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
 
 
@@ -39,6 +40,8 @@ class Demand(Struct, frozen=True):
     bears: float = 1.0  # the part of a chunk of others' prefill that its deadlines leave time for
     coming: int = 0  # the phones of a cell that waits to move to it
     away: int = 0  # sessions of its own cells, that other verifiers check
+    rank: Rank = Rank.NONE  # of the first of its waiting text
+    behind: bool = False  # an admitted phone waits for prefill, or is near its deadline
 
 
 class Terms(Struct, frozen=True):
@@ -51,3 +54,4 @@ class Terms(Struct, frozen=True):
     slow: bool
     patience_s: float
     measured: bool  # until then a worker keeps copies, and serves no phone
+    squeezed: bool = False  # some worker's slices exceed its share, so the others should say when they are behind

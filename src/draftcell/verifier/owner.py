@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from itertools import count
+from math import inf
 
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.prefill.state import Prefill, slots
@@ -11,7 +12,15 @@ from draftcell.models.base import Verified, Verifier
 from draftcell.ports import Clock, Timer
 from draftcell.verifier.messages import Demand, Slice, Terms
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
-from draftcell.verifier.shares import ROUND_S, cache_shares, prefill_speedup, round_batches, time_shares
+from draftcell.verifier.shares import (
+    MOST_EXCESS,
+    ROUND_S,
+    cache_shares,
+    prefill_speedup,
+    rest_s,
+    round_batches,
+    time_shares,
+)
 
 LINGER_PART = 0.25  # of a batch's fixed cost
 LONGEST_LINGER_S = 0.01
@@ -32,6 +41,7 @@ class Owner:
         self._lives = count()
         self._demands = [Demand()] * workers
         self._rooms = [0] * workers  # the most that each may be filling
+        self._excess = [1.0] * workers  # see `rest_s`
         self._running = self._cached = 0
         self._invited: dict[Tenant, tuple[float, int]] = {}  # when each one's next slice is due, and its likely rows
         self._awaited: set[Tenant] = set()  # answered and due, so likely to send their next slices at once
@@ -58,7 +68,8 @@ class Owner:
             self._awaited.discard(tenant)
         self._feed()
         if given.rows:
-            self._invite(tenant, len(given.rows))
+            excess, batch_s = self._excess[worker], self._cost.fixed_s
+            self._invite(tenant, len(given.rows), rest_s(self._demands, worker, excess, batch_s))
 
     def terms(self, worker: int, demand: Demand) -> Terms:
         self._demands[worker], cost = demand, self._cost
@@ -71,8 +82,10 @@ class Owner:
         batches = round_batches(shares, cost.predict(cost.max_batch, 0))
         share = min(shares[worker], 1 / batches)
         by_size_s = cost.per_sequence_s / share, cost.per_token_s / share, cost.prefill_token_s / share
+        size = max(round(due := cost.max_batch * batches * share), min(cost.max_batch, 2))
+        self._excess[worker] = size / due
         return Terms(
-            slots=max(round(cost.max_batch * batches * share), min(cost.max_batch, 2)),
+            slots=size,
             costs_s=(cost.fixed_s * batches, *by_size_s),
             most_prefill=max(int(min(cost.most_prefill, self._verifier.max_batch_tokens * batches) * share), 1),
             share=share,
@@ -81,6 +94,7 @@ class Owner:
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,
             measured=self.runner.measured,
+            squeezed=max(self._excess) > MOST_EXCESS,
         )
 
     def _room(self, worker: int) -> int:
@@ -91,14 +105,15 @@ class Owner:
         self._rooms[worker] = max(room, self._demands[worker].room)
         return room
 
-    def _invite(self, tenant: Tenant, rows: int) -> None:
+    def _invite(self, tenant: Tenant, rows: int, least_s: float) -> None:
         """Its next slice follows all that are here or invited. If it came before its batch, it would only go stale."""
         now, full = self._clock.time(), self._verifier.max_batch
         self._invited.pop(tenant, None)
         invited = {each: due for each, due in self._invited.items() if each.unanswered or due[0] > now - ROUND_S}
         batches = (self._packer.rows + sum([due[1] for due in invited.values()])) // full
         at = max(self.runner.due_at, now) + batches * self._cost.predict(full, self._drafted) - PACKING_S
-        self._invited = invited | {tenant: (at := min(at, now + 2 * ROUND_S), rows)}
+        rested_at = now + least_s if least_s else -inf
+        self._invited = invited | {tenant: (at := max(min(at, now + 2 * ROUND_S), rested_at), rows)}
         tenant.invite(at - self._early_s)
 
     def _feed(self) -> None:

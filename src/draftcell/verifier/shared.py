@@ -13,6 +13,7 @@ from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.runner import BatchRunner
 from draftcell.models.base import CHAIN, Job, RequestReader, Verified, Verifier
 from draftcell.ports import Clock
+from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_BYTES
@@ -143,16 +144,18 @@ class SharedVerifier:
         room, budget, pace = max(cache.limit, cache.occupied), self.prefill.budget, self.prefill.pace
         chunk = pace.chunk(pace.chunk_s)
         prefill = min(sum(self.prefill.queue.tokens(rank, chunk) for rank in PRESSING) / chunk, 1.0)
-        bears = min(max(pace.spare_s / pace.chunk_s + prefill, 0.0), 1.0) if sessions + guests > 0 else 1.0
-        wanted = budget.wanted_limits(now)
+        allowed = pace.spare_s / pace.chunk_s + prefill if prefill < 1 else pace.allowed_s / pace.chunk_s
+        bears = min(max(allowed, 0.0), 1.0) if sessions + guests > 0 else 1.0
         coming = self.prefill.queue.moving_phones * (now < self.prefill.queue.moving_until)
-        demand = Demand(max(sessions, 0), guests, room, wanted, probe, budget.refusals, prefill, bears, coming, away)
-        self._port.demand(demand)
+        of_cache = room, budget.wanted_limits(now), probe, budget.refusals
+        haste = self.prefill.first_rank(now) if prefill else Rank.NONE, now < pace.behind_until
+        self._port.demand(Demand(max(sessions, 0), guests, *of_cache, prefill, bears, coming, away, *haste))
 
     def adopt(self, terms: Terms) -> None:
         """The room for sessions that it has admitted is never given up."""
         self.asked_at, self.max_batch, cache = None, terms.slots, self.prefill.cache
         self.cost.adopt(terms)
+        self.prefill.pace.squeezed = terms.squeezed
         if self.cache_tokens:
             cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
             cache.trim(self._clock.time())

@@ -1,11 +1,15 @@
 """How a verifier's time and cache are divided between workers."""
 
 from collections.abc import Sequence
+from statistics import fmean
 
+from draftcell.protocol.lending import Rank
+from draftcell.replication.timing import LATE_S
 from draftcell.verifier.messages import Demand
 
 ROUND_S = 0.035  # a longer round has fewer plans and saves, and staler drafts. See journal/hub.md.
 LEAST_PART = 1 / 4  # of an equal share, so that a few riders need not wait out a crowd's whole round
+MOST_EXCESS = 2  # see `rest_s`
 
 
 def time_shares(demands: Sequence[Demand]) -> list[float]:
@@ -40,7 +44,37 @@ def prefill_speedup(demands: Sequence[Demand], worker: int, shares: Sequence[flo
     parts = list(zip(demands, shares, strict=True))
     lent = max(1 - sum(demand.prefill * share for demand, share in parts), 0.0)
     bearable = min((demand.bears for demand in demands if demand.prefill < 1), default=0.0)
-    return 1 + bearable * lent / sum(share for demand, share in parts if demand.prefill == 1)
+    busy = {each: share for each, share in enumerate(shares) if demands[each].prefill == 1}
+    return (1 + bearable * lent / sum(busy.values())) * _in_order(demands, busy)[worker] / shares[worker]
+
+
+def _in_order(demands: Sequence[Demand], shares: dict[int, float]) -> dict[int, float]:
+    """The time of the workers that can fill theirs, moved towards the order that one queue would have.
+
+    Where a phone waits, workers with the most pressing text even theirs out, and the others give them half. Each gives
+    only time that its deadlines leave for prefill, and none that a promise is waiting for.
+    """
+    first = min(demands[each].rank for each in shares)
+    if first > Rank.NEW:
+        return shares
+    level = fmean(share for each, share in shares.items() if demands[each].rank == first)
+    takers = [each for each, share in shares.items() if demands[each].rank == first and share <= level + 1e-9]
+    given = {
+        each: demands[each].bears * (share / 2 if demands[each].rank > first else share - level)
+        for each, share in shares.items()
+        if each not in takers and demands[each].rank > Rank.URGENT
+    }
+    gain = sum(given.values()) / len(takers)
+    return {each: share - given.get(each, 0.0) + gain * (each in takers) for each, share in shares.items()}
+
+
+def rest_s(demands: Sequence[Demand], worker: int, excess: float, batch_s: float) -> float:
+    """Between two of its slices. A slice has whole slots, so on a small verifier it takes `excess` times its share.
+
+    The others count on that time, so it gives it back whenever one of them is behind.
+    """
+    gives_way = excess > MOST_EXCESS and not demands[worker].behind and any(demand.behind for demand in demands)
+    return min(excess * batch_s, LATE_S) * gives_way
 
 
 def round_batches(shares: Sequence[float], batch_s: float) -> int:

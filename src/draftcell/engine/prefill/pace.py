@@ -18,8 +18,11 @@ class PrefillPace:
     """
 
     def __init__(self, cost: VerifierCost, max_batch_tokens: int, needed: bool = True) -> None:
-        self.spare_s = inf  # for prefill, that the deadlines left in the last batch
+        self.allowed_s = inf  # for prefill, that the deadlines left in the last batch
+        self.spare_s = inf  # what the queue left of that
         self.brief_until = -inf  # a cell is about to move, and its turns must find no long batch running
+        self.squeezed = False  # see `Terms`
+        self.behind_until = -inf  # see `Demand`
         self._cost = cost
         self._part = self._spent_s = 0.0  # on prefill: of its time lately, and in all
         self._needed = needed
@@ -84,7 +87,7 @@ class PrefillPace:
 
     def queued_chunk(self, seconds: float) -> int:
         """The same for the queue, which may use time that is only lent. Nothing else counts on that."""
-        return int(self.chunk(seconds) * self._cost.prefill_speedup)
+        return max(int(self.chunk(seconds) * self._cost.prefill_speedup), 1)
 
     def queued_s(self, tokens: int) -> float:
         return tokens * self._cost.prefill_token_s / self._cost.prefill_speedup

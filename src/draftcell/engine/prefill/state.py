@@ -59,6 +59,12 @@ class Prefill:
         """Some cell's budget waits for a copy. Replies would outgrow copies that were topped up one a batch."""
         return any(text.deadline == AT_ONCE for text in self.queue.waiting[Rank.NEW])
 
+    def first_rank(self, now: float) -> Rank:
+        """Hurried copies count as urgent, and those for a cell that waits to move here as new prompts."""
+        if self.queue.waiting[Rank.URGENT] or self.overdrawn():
+            return Rank.URGENT
+        return Rank.NEW if self.queue.waiting[Rank.NEW] or now < self.queue.moving_until else Rank.NEEDED
+
     def backlog(self) -> tuple[int, float]:
         """How many texts cannot wait for an idle verifier, and the prefill that phones wait for, up to a wait."""
         waiting, most = self.queue.waiting, self.pace.tokens(LONGEST_WAIT_S)
