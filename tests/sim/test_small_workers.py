@@ -1,0 +1,17 @@
+"""Seeds of `chaos` whose hubs have small verifiers, and cells of very different sizes."""
+
+import pytest
+
+from draftcell.lab.sim.chaos import run_seed
+
+SEEDS = {
+    "a quiet cell's long prompt starts beside a busy one": (101000490, "hub"),
+    "and with one slot, the busy one keeps its times": (60002026, "hub"),
+    "helpers keep their texts through a failover": (82000124, "notices"),
+    "newcomers' notices keep no cell from home": (91000157, "notices"),
+}
+
+
+@pytest.mark.parametrize(("seed", "fleet"), SEEDS.values(), ids=SEEDS)
+def test_the_fleet_keeps_its_promises(seed, fleet):
+    assert not run_seed(seed, only=fleet).failures
