@@ -5,13 +5,12 @@ import pytest
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.lab.sim.world import LateError
 
-LATE = {77001315: "third", 82000005: "sited", 77001165: "notices", 77000466: "hub", 82000124: "notices"}
-UNANSWERED = {60002026: "hub"}
+LATE = {77001315: "third", 82000005: "sited", 77001165: "notices", 77000466: "hub"}
 PASSED_OVER = {77001724: "notices", 77001780: "hub"}
 
 
 @pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
-@pytest.mark.parametrize("seeds", [LATE, UNANSWERED], ids=["late", "unanswered"])
+@pytest.mark.parametrize("seeds", [LATE], ids=["late"])
 def test_these_fleets_keep_their_times(seeds):
     for seed, fleet in seeds.items():
         for failure in run_seed(seed, only=fleet).failures:
