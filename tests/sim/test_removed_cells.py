@@ -7,6 +7,8 @@ from simulated import Probe, running
 
 from draftcell.protocol import phone as wire
 from draftcell.replication.primary import Primary
+from draftcell.server.keeping_up import KeepingUp
+from draftcell.server.later import Progress
 from draftcell.sessions.lines import line_of
 
 LONG = wire.Request("All the stops, please", seed=5, max_tokens=900)
@@ -408,3 +410,15 @@ def test_the_count_starts_again_if_the_cell_was_put_back_or_may_have_been(missed
     sim.reload(replace(whole, edition="4-d"))
     sim.run_until(sim.serving, 8, "the cell to be served")
     assert resumable(sim)
+
+
+def test_no_time_counts_while_a_later_edition_may_have_put_the_cell_back():
+    sim = running(1, 1, retention_s=15)
+    ask_and_leave(sim)
+    sim.reload(without_the_cell(sim.fleet))
+    for obeyed, kept in (1, 3), (0, 0):
+        for machine in sim.machines.values():
+            KeepingUp(machine.node, None)._progress = Progress(obeyed, stuck=True)
+            machine.node.editions.on_news()
+        sim.run_for(20)
+        assert len(holders(sim)) == kept

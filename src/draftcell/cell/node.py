@@ -358,8 +358,8 @@ class Node:
             away = sum(each.placement.away for each in self.resources.loop.schedulers)
             self._share.review(now, self.resources.sessions(), self.lender.hosted, away)
         self.resources.loop.tick(now)
-        self._removals.tick(now, elapsed_s, self.cells)
-        self.copies.tick(now, self.resources.fleet.retention_s)
+        self._removals.tick(now, elapsed_s * self.editions.latest, self.cells)
+        self.copies.tick(now, max(self.resources.fleet.retention_s, self.editions.later_retention_s))
 
     def _recall(self, now: float) -> None:
         self._recalled = True

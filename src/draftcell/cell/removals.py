@@ -8,7 +8,7 @@ Its own file may be the only one that lacks the cell, and its copy may be the la
   That note can expire the others' copies, so it waits for the longest `retention_s` that any of them has.
 
 The seconds are saved with the copy, so a restart goes on counting. They start again if the server has missed an
-edition, since that one may have put the cell back.
+edition, since that one may have put the cell back, and they stand still while it knows of one that it has not taken.
 """
 
 from collections.abc import Container

@@ -206,6 +206,8 @@ class Keeper:
     async def _catch_up(self, question: Question) -> Progress:
         """Find a later edition wherever that is quickest, and put its denials in force. The rest may take longer."""
         await self._attached.wait()
+        if not (question.servers or question.store or question.others or self._later):
+            return Progress(self._later.obeyed, bool(self._problem))
         fleet = self._file.fleet(self._edition)
         servers = [*filter(None, map(fleet.server, question.servers))][:MOST_ASKED]
         rivals = [*filter(None, map(fleet.server, self._rivals(question)))]
@@ -221,7 +223,7 @@ class Keeper:
             task.cancel()
         with suppress(UserError):  # it becomes a concern, as the whole edition is tried
             await self._later.enforce()
-        return Progress(self._later.obeyed, bool(self._problem), self._rivals(question))
+        return Progress(self._later.obeyed, bool(self._problem), self._rivals(question), self._later.retention_s)
 
     def _rivals(self, question: Question) -> list[str]:
         return [name for name, edition in question.others.items() if not self._later.knows(edition)]

@@ -37,6 +37,7 @@ class KeepingUp:
         node.editions.on_news, node.editions.on_other = self._review, self._hear_other
 
     def start(self) -> asyncio.Task[None]:
+        self._wanted.set()  # its folder may have a later edition that it could not take
         task = asyncio.create_task(self._run())
         task.add_done_callback(lambda ended: ended.cancelled() or ended.result())  # or requests would wait for ever
         return task
@@ -78,8 +79,8 @@ class KeepingUp:
         if self._store_heard_at > before + OUT_OF_TOUCH_S:
             self._starting |= before == -inf
             self._store_due = True
-            self._wanted.set()
             self._review()
+        self._wanted.set()  # the keeper may also have found one by itself
 
     def dated(self, wrongly: bool) -> None:
         self._misdated = wrongly
@@ -98,6 +99,8 @@ class KeepingUp:
             self._down_since = inf
             barrier.lift()
         resources.behind = bool(self._editions.ahead_of(self._editions.number))
+        self._editions.latest = not (self._lacking or barrier.down)
+        self._editions.later_retention_s = self._progress.retention_s * self._lacking
         cannot_take = self._lacking and (self._progress.stuck or now > self._down_since + STUCK_S)
         resources.stuck = cannot_take or self._misdated
         if self._lacking or self._others:

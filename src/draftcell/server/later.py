@@ -32,6 +32,7 @@ class Progress(Struct):
     obeyed: int  # the number of the latest edition whose denials are in force
     stuck: bool  # it has tried to take one, and cannot
     rivals: list[str] = []  # those of the `others` whose editions it still lacks
+    retention_s: int = 0  # the longest in the editions that it knows of and has not taken
 
 
 class LaterEditions:
@@ -78,6 +79,10 @@ class LaterEditions:
 
     def denials(self) -> Denials:
         return denials_of(*map(self._file.fleet, [self.next or self._taken, *self._known]))
+
+    @property
+    def retention_s(self) -> int:
+        return max((self._file.fleet(each).retention_s for each in self._known), default=0)
 
     def __bool__(self) -> bool:
         return bool(self._known)
