@@ -3,7 +3,7 @@
 Ranks keep the text that was shown last, unless an epoch was forgotten under a wrong date, or a release before 0.5.0
 stored both. Only the phone can tell then. So a loser is saved as a session under a longer id, which no phone can name,
 and expires or is erased as it would have been. A resume whose hash it matches brings it back.
-A reply that has moved is left out, since its trail says which text counts.
+A move may have replaced a text, so only two that have moved equally often change places.
 """
 
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ MOST_KEPT = 4  # for one session
 
 def set_aside(table: Table, loser: Piece) -> list[Piece]:
     """Keep that whole text. Returns what to write."""
-    if loser.moves or loser.left:
+    if loser.left:
         return []
     pieces = (replace(loser, session=name) for name in _names(loser.session))
     if (piece := next((each for each in pieces if not table.contradicts(each)), None)) is None:
@@ -29,11 +29,11 @@ def set_aside(table: Table, loser: Piece) -> list[Piece]:
 
 def named_by(table: Table, resume: Resume, session: Session) -> Session | None:
     """The loser that the phone has, if the session's own text is not that."""
-    if resume.text_hash is None or session.moves or session.left:
+    if resume.text_hash is None or session.left:
         return None
     if session.begins_with(resume.position, resume.text_hash):
         return None
-    losers = filter(None, map(table.get, _names(session.id)))
+    losers = (each for each in map(table.get, _names(session.id)) if each and each.moves == session.moves)
     return next((each for each in losers if each.begins_with(resume.position, resume.text_hash)), None)
 
 
