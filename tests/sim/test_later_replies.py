@@ -95,6 +95,27 @@ def test_a_later_reply_is_spared_although_its_primary_has_restarted(site, return
     assert stored(sim, LATER) == shown and len(holders(sim, LATER)) >= 3
 
 
+def test_of_two_replies_that_moved_during_the_cut_the_later_one_stays():
+    def moved(request):
+        shown, probe = reply(sim, wire.Ask(1, request)).tokens(), Probe(sim, cell=1)
+        probe.resume(request, 0, from_cell=0)
+        probe.finish()
+        return shown
+
+    sim = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4)
+    heal, names = sim.store.cut_off(None), [wire.session_id("probe", each) for each in (EARLIER, LATER)]
+    sim.watch.erased.update(names)
+    moved(EARLIER)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = sim.world.now
+    sim.run_for(20)
+    shown = moved(LATER)
+    heal()
+    sim.run_for(15)
+    earlier, later = map(sim.primary(1).node.copies[1].table.get, names)
+    assert earlier is None and later is not None and later.tokens.tolist() == shown
+
+
 def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
     births = Births(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
     asked, clock.time = births.now(), lambda: 160.0

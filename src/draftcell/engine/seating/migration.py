@@ -47,6 +47,7 @@ class Migration:
     number: int = 0
     stamp: int = 0
     until: float = 0.0
+    asked: tuple[float, float] = -inf, -inf
 
     @property
     def owner(self) -> str:
@@ -109,6 +110,7 @@ class Migrations:
             if now > connection.origin_missed_at + context.copy.retention_s:
                 return False
         migration.cell, migration.after, migration.number = cell, after, next(self._numbers)
+        migration.asked = context.copy.births.now()
         migration.until = now + ABSENT_S + context.longest_round_trip_s(holders)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
@@ -160,6 +162,8 @@ class Migrations:
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
         del self._migrations[migration.number], self._by_connection[migration.connection]
+        if fetched.age_s is not None:
+            self._context.copy.births.hear({fetched.session: fetched.age_s}, migration.asked)
         if not fetched.left:
             migration.connection.origin_missed_at = inf
         return migration
