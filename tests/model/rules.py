@@ -462,7 +462,8 @@ class Fleet:
         if follows and ours.left:
             if (untaken := self.untaken(source, key, ask, ours)) is not False:
                 fenced = untaken is True and theirs and theirs.left and not self.broken("untaken-unsaved")
-                if fenced and self.clear(source, key, ask._replace(vouch=None, origin=None), theirs):
+                earlier = fenced and theirs.moves < ours.moves  # so even a copy in doubt may take a new rank
+                if earlier or (fenced and self.clear(source, key, ask._replace(vouch=None, origin=None), theirs)):
                     self.take(source, key, ask, theirs, False), self.write(source)
                 return ours if untaken is True else untaken
             if not theirs or theirs.left:
