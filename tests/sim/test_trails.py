@@ -4,15 +4,17 @@ from itertools import product
 from math import inf
 
 import pytest
-from msgspec.structs import replace
 from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
 from simulated import LONG, Probe
 
 from draftcell.cell.departures import Departures
 from draftcell.engine.seating.migration import Migration
-from draftcell.engine.seating.trail import Fate, fate, fence
+from draftcell.engine.seating.receipts import CLERK
+from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.engine.seating.trail import Fate, fate
 from draftcell.protocol import phone as wire
 from draftcell.protocol.peer import Departure, Fetch
+from draftcell.sessions.erasures import owner
 
 
 def visit(sim, cell, shown, from_cell):
@@ -172,13 +174,33 @@ def test_an_unmarked_copy_is_not_served_for_a_reply_that_its_last_cell_lacks():
     assert resume(Probe(sim), early, from_cell=4).wait_for(wire.Error).code == "unknown_session"
 
 
-@pytest.mark.parametrize("forgotten_by", [0, 4])
-def test_either_cell_can_tell_that_an_expired_reply_had_arrived(forgotten_by, monkeypatch):
-    if forgotten_by == 0:
-        monkeypatch.setattr(Departures, "taken", lambda *_: None)
-    sim, early = expired_only_in_its_last_cell()
-    sim.primary(forgotten_by).node.cells[forgotten_by].context.taken.clear()  # as after a failover
-    assert resume(Probe(sim), early).wait_for(wire.Error).code == "unknown_session"
+@pytest.mark.parametrize("fault", [None, "kill", "power_cut"])
+def test_a_reply_whose_report_is_lost_is_known_to_have_expired_after_any_outage(fault, monkeypatch):
+    sim = fleet(retention_s=15)
+    monkeypatch.setattr(Departures, "taken", lambda *_: None)
+    early, _ = moved(sim)
+    starts = [sim.faults.kill(sim.machines[name]) for name in WEST[:3]]
+    if fault == "kill":
+        sim.faults.kill(sim.primary(4))()
+    sim.run_for(40)
+    assert sim.primary(4).node.copies[4].table.get(SESSION) is None
+    for start in starts:
+        start()
+    if fault == "power_cut":
+        sim.faults.inject(fault)()
+    sim.run_for(5)
+    assert held(sim, 0) and resume(Probe(sim), early).wait_for(wire.Error | wire.Admit).code == "unknown_session"
+
+
+def test_a_lost_report_is_sent_again_and_its_receipt_then_expires(monkeypatch):
+    sim = fleet(retention_s=15)
+    with monkeypatch.context() as lossy:
+        lossy.setattr(Departures, "taken", lambda *_: None)
+        moved(sim)
+        sim.faults.kill(sim.primary(4))()
+    sim.run_until(lambda: sim.primary(0).node.copies[0].table.get(SESSION).left.taken, 12, "the report")
+    sim.run_for(20)
+    assert not sim.primary(4).node.copies[4].table.owned_by({owner(CLERK)})
 
 
 def test_an_answer_that_is_lost_just_before_a_long_outage_costs_no_reply():
@@ -221,7 +243,6 @@ def test_a_copy_that_began_apart_does_not_pass_for_one_that_never_arrived():
     sim.watch.excuse(SESSION)  # cell 0 has no trace of that text
     never_taken(sim)
     primary, left = sim.primary(4).node.cells[4].service.primary, sim.primary(0).node.copies[0].table.get(SESSION).left
-    primary.unanswered.clear()  # as after a failover
     assert fate(primary, "probe", wire.Resume(1, SESSION, left.length), left) is Fate.UNTAKEN
 
 
@@ -266,8 +287,7 @@ def test_a_take_that_was_never_confirmed_does_not_come_back_as_the_whole_reply(g
     start()
     sim.run_for(10)
     assert sim.primary(0).node.copies[0].table.get(SESSION).left
-    (again := Probe(sim)).ask(LONG)
-    assert again.wait_for(wire.Ack).tokens[: len(shown)] == shown
+    assert whole_reply_at(sim, 0, shown)
 
 
 def test_such_a_take_in_a_cell_with_no_trace_of_the_reply_cannot_replace_it():
@@ -295,15 +315,71 @@ def test_a_cell_in_doubt_fences_a_move_that_it_calls_untaken_on_the_phones_word(
     assert answer.untaken == vouches == (node.copies[0].table.get(SESSION).moves > moves + 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="called-off-move-came-back.md")
-def test_a_fence_on_a_restored_copy_does_not_hide_a_later_departure():
+def backup(sim, cell):
+    return {name: machine.folder.copy().get(cell) for name, machine in sim.machines.items()}
+
+
+def restore(sim, cell, copies):
+    """All but its primary, whose repair is returned."""
+    members, away = sim.members(cell), sim.primary(cell)
+    starts = {each: sim.faults.kill(each) for each in members}
+    sim.watch.give_up()
+    for machine in (each for each in members if each is not away):
+        machine.folder.contents.pop(cell)
+        machine.folder.contents |= {cell: copies[machine.name]} if copies.get(machine.name) else {}
+        starts[machine]()
+    sim.run_for(6)
+    return starts[away]
+
+
+def vouching(sim, cell, shown, from_cell, doubted):
+    name, probe = sim.primary(doubted).node.cells[doubted].service.primary.doubt.name, Probe(sim, cell=cell)
+    assert name
+    probe.send(wire.Resume(1, SESSION, len(shown), 0, from_cell, vouch=name, vouch_there=name))
+    sim.run_for(1)
+    return probe
+
+
+def whole_reply_at(sim, cell, shown):
+    (again := Probe(sim, cell=cell)).ask(LONG)
+    return again.wait_for(wire.Ack).tokens[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("vouches", [True, False])
+def test_a_fence_on_a_restored_copy_does_not_hide_a_later_departure(vouches):
     sim = fleet()
-    moved(sim)
-    primary = sim.primary(0).node.cells[0].service.primary
-    restored = primary.table.get(SESSION)
-    later = Departure(2, 0, 2, len(restored.tokens), rank := primary.next_rank(restored.rank))
-    missing = replace(restored.piece(0), moves=2, rank=rank, left=later)
-    fence(primary, restored, Departure(0, 0, 3, len(restored.tokens), (0, 0)))
-    primary.table.sessions[SESSION] = restored
-    primary.table.merge(missing)
-    assert primary.table.get(SESSION).left == later
+    shown, old = moved(sim)[1], backup(sim, 0)
+    shown = visit(sim, 2, visit(sim, 0, shown, from_cell=4), from_cell=0)
+    start = restore(sim, 0, old)
+    tried = resume(Probe(sim), shown, from_cell=2)
+    tried.wait_for(wire.Wait)
+    leave(sim, tried)
+    shown = shown + leave(sim, vouching(sim, 2, shown, None, doubted=0)) if vouches else visit(sim, 2, shown, None)
+    start()
+    sim.run_for(10)
+    assert whole_reply_at(sim, 0, shown)
+
+
+def test_a_cell_that_asks_again_for_a_reply_fences_its_last_primarys_take(monkeypatch):
+    sim = fleet()
+    start = crashes_with_a_take_on_its_disk_alone(sim, shown := moved(sim)[1], from_cell=4)
+    with monkeypatch.context() as lossy:
+        lossy.setattr(SessionManager, "_take", lambda *_: None)
+        tried = resume(Probe(sim), shown, from_cell=4)
+        sim.run_for(0.5)
+        leave(sim, tried)
+    start()
+    sim.run_for(10)
+    assert whole_reply_at(sim, 0, visit(sim, 4, shown, from_cell=None))
+
+
+def test_a_move_that_was_reported_is_not_called_off_on_the_phones_word():
+    sim = fleet()
+    unheard = resume(Probe(sim), shown := moved(sim)[1], from_cell=4)
+    unheard.wait_for(wire.Admit)
+    leave(sim, unheard)
+    start = restore(sim, 0, {})
+    shown += leave(sim, vouching(sim, 4, shown, None, doubted=0))
+    start()
+    sim.run_for(10)
+    assert whole_reply_at(sim, 0, shown)

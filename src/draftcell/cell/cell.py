@@ -259,7 +259,7 @@ class Cell:
         elif service is not None and isinstance(message, Stock):
             service.scheduler.placement.stocked(sender.name, message)
         elif service is not None and isinstance(message, peer.Taken):
-            self._departures.taken(message, service)
+            self._departures.taken(sender.name, message, service)
         elif service is not None and isinstance(message, peer.Fetched):
             if message.host not in ("", self.context.me.name):
                 service.scheduler.placement.cached_at[message.session] = Cached(message.host, now)

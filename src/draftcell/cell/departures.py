@@ -17,7 +17,7 @@ from math import inf
 from msgspec.structs import replace
 
 from draftcell.cell.service import Resources, Service
-from draftcell.engine.seating.trail import Fate, fate, fence
+from draftcell.engine.seating.trail import TAKEN_BACK, Fate
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Taken
 from draftcell.protocol.phone import Resume
@@ -62,21 +62,19 @@ class Departures:
         request.vouch, request.trial = fetch.vouch, fetch.trial
         primary.reinstate(fetch.phone, request)
         answer = Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
-        found = fate(primary, fetch.phone, request, fetch.after) if fetch.after else Fate.TAKEN
+        settle = service.session_manager.migrations.settle
+        found = settle(fetch.phone, request, fetch.after, fetch.behind) if fetch.after else Fate.TAKEN
         notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's
         sure = notice or primary.doubt.allows(fetch.phone, request, session)
         term = self._context.cell, primary.epoch, primary.doubt.name
-        shown_here = not notice and (fetch.after is None or fetch.position > fetch.after.length)
         if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
             answer.doubted = term
             primary.doubt.hold(fetch.phone, request, now)
-        elif shown_here and primary.outsiders.hold_up(fetch.phone, request, session):
+        elif not (notice or fetch.after) and primary.outsiders.hold_up(fetch.phone, request, session):
             answer.doubted = term
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
-            if answer.untaken and session and fetch.after and fence(primary, session, fetch.after, fetch.vouch):
-                service.scheduler.touch(session)
         elif session is None:
             answer.doubted = term if notice and service.session_manager.board.unsure else None
         else:
@@ -85,10 +83,10 @@ class Departures:
             left = session.left
             again = left and left.question == (fetch.for_cell, fetch.clock, fetch.migration)
             if left not in (None, fetch.untaken) and not again:  # a question may come by several ways
-                answer.left = session.left
+                answer.left, answer.touched = left, primary.table.clock
             else:
-                if left and not again:
-                    fence(primary, session, left)
+                if left and not again:  # an earlier primary may have taken it back, on its own disk alone
+                    session.moves += TAKEN_BACK
                 answer.piece = replace(session.piece(0), touched=0, rank=(0, 0), left=None)  # those are this cell's
                 if not (notice or again):
                     service.session_manager.moved_away(fetch.phone, fetch.session, now)
@@ -99,15 +97,22 @@ class Departures:
             service.scheduler.touch(session)
         return answer
 
-    def taken(self, report: Taken, service: Service) -> None:
-        """A copy that may be short gets no new rank, so it goes without the report."""
-        primary, session = service.primary, service.primary.table.get(report.session)
-        usable = session is not None and service.session_manager.ready and primary.doubt.whole(session)
-        if usable and session and session.left and session.left.question == report.question:
-            session.left, session.rank = replace(session.left, taken=True), primary.next_rank(session.rank)
-            primary.table.hold(session.id)
-            service.scheduler.outbox.add_piece(session.piece(len(session.tokens)))
-            service.scheduler.outbox.flush_soon(self._context.clock.time())
+    def taken(self, sender: str, report: Taken, service: Service) -> None:
+        """A copy that may be short gets no new rank, so its report goes unanswered, and comes again."""
+        primary, outbox = service.primary, service.scheduler.outbox
+        if not service.session_manager.ready:
+            return
+        session = primary.table.get(report.session)
+        if report.saved:
+            service.session_manager.migrations.receipts.saved(report)
+        elif primary.doubt.whole(session) if session else not primary.doubt.left_s:
+            if session and session.left and session.left.question == report.question and not session.left.taken:
+                session.left, session.rank = replace(session.left, taken=True), primary.next_rank(session.rank)
+                primary.table.hold(session.id)
+                outbox.add_piece(session.piece(len(session.tokens)))
+            answer = replace(report, cell=report.question[0], saved=True)
+            outbox.when_saved(partial(self._context.send, sender, answer))
+        outbox.flush_soon(self._context.clock.time())
 
     def carry(self, answer: Fetched, asker: str, cell: int) -> None:
         self._context.send(asker, replace(answer, cell=cell, onward=None))

@@ -158,7 +158,7 @@ class Service:
         self.guard = Guard(placement, self.helpers, self._surroundings)
         accounts = resources.listener.accounts
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
-        migrations = Migrations(context, primary.epoch, resources.holders)
+        migrations = Migrations(context, primary.epoch, self.scheduler, resources.holders)
         composer = Composer(
             table, resources.verifier.text, lambda: resources.listener.named, resources.generation, primary.doubt.whole
         )

@@ -137,6 +137,10 @@ class Origin(Struct, array_like=True, frozen=True, gc=False):
     progress: Progress  # of the copy that held it
 
 
+Question = tuple[Count, Stamp, int]  # tells one `Fetch` from every other: its cell, its clock and its number
+Behind = tuple[Count, Stamp]  # the cell whose copy has a departure, and that copy's stamp
+
+
 class Departure(Struct, array_like=True, frozen=True, gc=False):
     """A copy was handed to another cell (`engine.seating.trail`)."""
 
@@ -150,8 +154,7 @@ class Departure(Struct, array_like=True, frozen=True, gc=False):
     taken: bool = False  # that cell has said so
 
     @property
-    def question(self) -> tuple[int, int, int]:
-        """Tells its `Fetch` from every other."""
+    def question(self) -> Question:
         return self.cell, self.stamp, self.migration
 
 
@@ -449,6 +452,7 @@ class Fetch(Message):
     had: Count = 0  # the moves of any copy that the asker has, which may have begun apart from this one
     vouch: Count = 0  # the rider's, for this cell
     trial: bool = False  # as in her `Resume`
+    behind: Behind = (0, 0)  # of `after`
 
 
 class Fetched(Message):
@@ -464,6 +468,7 @@ class Fetched(Message):
     verifiers: list[str] = []  # a few servers that have the session's engine
     left: Departure | None = None  # the reply has been handed on, so the asker must follow it
     untaken: bool = False  # this cell never took it `after` that departure, and now never will
+    touched: Stamp = 0  # of the copy that has `left`
     age_s: Seconds | None = None  # of the session, at most (`sessions.births`)
 
 
@@ -471,7 +476,8 @@ class Taken(Message):
     """Another cell has saved the reply that it fetched."""
 
     session: bytes
-    question: tuple[Count, Stamp, int]  # as in `Departure`
+    question: Question
+    saved: bool = False  # so this is the report's answer
 
 
 class Reminder(Message):

@@ -41,8 +41,6 @@ class Context:
     yields: Callable[[], bool] = bool  # to another cell, which this server is bringing back from a power cut
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
     barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
-    unanswered: dict[int, int] = field(default_factory=dict)  # fetches that it gave up, with their stamps
-    taken: dict[int, int] = field(default_factory=dict)  # and those whose replies it took
     sought: dict[Sought, float] = field(default_factory=dict)  # for the record store, with when each last came
     silence: Silence = field(default_factory=Silence)
     cover: Cover = field(default_factory=Cover)

@@ -68,7 +68,6 @@ class Primary:
     def __init__(self, context: Context, claim: Claim, serve: Serve, deposed: Callable[[str], object]) -> None:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
-        self.unanswered, self.taken = context.unanswered, context.taken
         self.table = context.copy.table
         self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, claim, self._relisted, deposed)

@@ -6,20 +6,22 @@ or expired, and an engine that is not deterministic would then put other tokens 
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from math import inf
 
 from msgspec.structs import replace
 
+from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Piece, Taken
+from draftcell.engine.seating.receipts import Receipts
+from draftcell.engine.seating.trail import TAKEN_BACK, Fate, fate, fence
+from draftcell.protocol.peer import OPERATOR, Behind, Departure, Fetch, Fetched, Piece
 from draftcell.protocol.phone import LONG_SILENT, Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
-
-FETCHES_KEPT = 100_000  # of those that were given up, and of those that were taken
 
 
 def _overrules(resume: Resume, theirs: Piece, ours: Session) -> bool:
@@ -43,7 +45,7 @@ class Migration:
     fetched: tuple[bytes, ...] = ()  # the notices that have been asked for, with this one
     cell: int = 0  # that is being asked
     after: Departure | None = None  # which led there
-    behind: int = 0  # the cell whose copy has that departure
+    behind: Behind = 0, 0
     number: int = 0
     stamp: int = 0
     until: float = 0.0
@@ -54,19 +56,17 @@ class Migration:
         return OPERATOR if self.ask else self.connection.phone
 
 
-def _remember(fetches: dict[int, int], number: int, stamp: int) -> None:
-    fetches[number] = stamp
-    if len(fetches) > FETCHES_KEPT:
-        del fetches[next(iter(fetches))]
-
-
 class Migrations:
     """Owns the resumes that wait for another cell's answer: one for each link at most."""
 
-    def __init__(self, context: Context, epoch: int, holders: Callable[[int], list[str]]) -> None:
+    def __init__(
+        self, context: Context, epoch: int, scheduler: CellScheduler, holders: Callable[[int], list[str]]
+    ) -> None:
         self._context = context
         self.cell, self.clock = context.cell, context.clock
         self._holders = holders
+        self._scheduler = scheduler
+        self.receipts = Receipts(scheduler, context, holders)
         self._numbers = count(epoch << 32)
         self._migrations: dict[int, Migration] = {}
         self._by_connection: dict[PhoneConnection, Migration] = {}
@@ -80,14 +80,28 @@ class Migrations:
         origin = self.origin(migration.resume)
         return origin is not None and self._ask(migration, origin, now)
 
-    def follow(self, migration: Migration, behind: int, left: Departure, now: float) -> bool:
-        """The copy in the cell `behind` has been handed on."""
-        migration.behind = behind
+    def follow(self, migration: Migration, left: Departure, now: float) -> bool:
+        """The copy that is `behind` has been handed on."""
         return self._ask(migration, left.cell, now, after=left)
 
-    def turn_back(self, migration: Migration, behind: int, untaken: Departure, now: float) -> bool:
-        """The copy in the cell `behind` was handed on, and never taken."""
-        return self._ask(migration, behind, now, untaken=untaken)
+    def turn_back(self, migration: Migration, untaken: Departure, now: float) -> bool:
+        """The copy that is `behind` was handed on, and never taken."""
+        return self._ask(migration, migration.behind[0], now, untaken=untaken)
+
+    def settle(self, phone: str, request: Resume, left: Departure, behind: Behind) -> Fate:
+        """Of a reply that was handed to this cell. No other may hear that it is untaken before the next write."""
+        primary, name = self._scheduler.primary, request.session
+        found = fate(primary, phone, request, left, self.receipts.took(name, left.question))
+        copy, shown_here = primary.table.owned(phone, name), request.position > left.length
+        if found is not Fate.UNKNOWN and shown_here and primary.outsiders.hold_up(phone, request, copy):
+            return Fate.UNKNOWN
+        if found is Fate.UNTAKEN:
+            if on_its_way := self._migrations.get(left.migration):
+                on_its_way.until = -inf
+            self.receipts.refuse(name, left.question)
+            if copy and fence(primary, copy, left, behind):
+                self._scheduler.touch(copy)
+        return found
 
     def _ask(
         self,
@@ -117,14 +131,27 @@ class Migrations:
         migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
         fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
         fetch.vouch, fetch.trial = resume.vouch_there, resume.trial
-        for name in holders:
-            context.send(name, replace(fetch, detour=connection.move_overdue, after=after, untaken=untaken))
+        fetch.detour, fetch.behind, fetch.after, fetch.untaken = (
+            connection.move_overdue,
+            migration.behind,
+            after,
+            untaken,
+        )
+        if untaken and untaken.cell == self.cell:  # see `settle`
+            migration.until += ABSENT_S
+            self._scheduler.outbox.when_saved(partial(self._send, fetch))
+            self._scheduler.outbox.flush_soon(now)
+        else:
+            self._send(fetch)
         return True
+
+    def _send(self, fetch: Fetch) -> None:
+        for name in self._holders(fetch.cell):
+            self._context.send(name, fetch)
 
     def remind(self, notice: bytes, cell: int) -> None:
         """That cell's notice is in use here. Its answer settles nothing."""
-        for name in self._holders(cell):
-            self._context.send(name, Fetch(cell, notice, self.cell, OPERATOR, next(self._numbers)))
+        self._send(Fetch(cell, notice, self.cell, OPERATOR, next(self._numbers)))
 
     def call_off(self, phone: str, session: bytes) -> None:
         """Another cell is about to go on with the reply, so an answer that is on its way here is out of date."""
@@ -141,18 +168,6 @@ class Migrations:
     def cancel(self, connection: PhoneConnection) -> None:
         if (migration := self._by_connection.pop(connection, None)) is not None:
             del self._migrations[migration.number]
-            _remember(self._context.unanswered, migration.number, migration.stamp)
-
-    def taking(self, migration: Migration) -> Callable[[], None]:
-        """Returns the report, to be sent once the reply is saved here."""
-        _remember(self._context.taken, migration.number, migration.stamp)
-        report = Taken(migration.cell, migration.resume.session, (self.cell, migration.stamp, migration.number))
-
-        def send() -> None:
-            for name in self._holders(report.cell):
-                self._context.send(name, report)
-
-        return send
 
     def answered(self, fetched: Fetched) -> Migration | None:
         """The migration, if this answer settles it."""
@@ -180,7 +195,7 @@ class Migrations:
         if (session := self._context.copy.table.get(resume.session)) is None:
             return replace(piece, moves=piece.moves + 1)
         # Its own copy, taken back, counts past any that a crashed primary of the other cell has on its disk alone.
-        moves = max(session.moves, piece.moves) + 1 + bool(piece.left)
+        moves = max(session.moves, piece.moves) + (TAKEN_BACK if piece.left else 1)
         if not (piece.tokens and session.contradicts(piece)):
             if len(piece.tokens) > len(session.tokens) * TOKEN_BYTES:
                 return replace(piece, moves=moves)

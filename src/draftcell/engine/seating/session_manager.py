@@ -20,12 +20,12 @@ from draftcell.engine.seating.holds import Holds
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
-from draftcell.engine.seating.trail import Fate, fate
+from draftcell.engine.seating.trail import Fate
 from draftcell.engine.seating.vetting import Vetting
 from draftcell.models.base import UNVETTED
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
-from draftcell.protocol.peer import Departure, Fetched, Head, Piece
+from draftcell.protocol.peer import Behind, Departure, Fetched, Head, Piece
 from draftcell.protocol.phone import (
     Alive,
     Ask,
@@ -174,6 +174,7 @@ class SessionManager:
         seats.tick(now, elapsed_s, self._scheduler.primary.retention_s)
         seats.table.tick(now, self._scheduler.primary)
         self.board.tick(now)
+        self.migrations.receipts.tick(now)
         self._seat_vetted(now)
         unread, self._unread = self._unread, {}
         for retry in unread.values():
@@ -239,6 +240,7 @@ class SessionManager:
 
     def adopted(self, adopted: Adopted, now: float) -> None:
         self.board.adopted(adopted.pieces)
+        self.migrations.receipts.adopted(adopted.pieces)
         for session in adopted.replaced:
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and (seat.session is session or session.id in self._scheduler.placement.seats):
@@ -310,31 +312,31 @@ class SessionManager:
         elif not self.ready:
             self._refuse(connection, resume.ticket, (0, EXPIRING), now)
         elif answer.left:
-            self._follow(migration, migration.cell, answer.left, now)
+            self._follow(migration, (migration.cell, answer.touched), answer.left, now)
         elif answer.untaken and migration.after:
-            self._turn_back(migration, migration.behind, migration.after, now)
+            self._turn_back(migration, migration.after, now)
         elif answer.piece is None or self._table.erased(connection.phone, answer.piece):
             self._arrive(migration, now, gone_there=True)
         else:
             self._engines.hear_of(answer.piece.engine, answer.verifiers)
             self._take(migration, answer.piece, now)
 
-    def _follow(self, migration: Migration, behind: int, left: Departure, now: float) -> None:
-        """The copy in the cell `behind` was handed on, perhaps to this one."""
-        connection, resume = migration.connection, migration.resume
+    def _follow(self, migration: Migration, behind: Behind, left: Departure, now: float) -> None:
+        """The copy `behind` was handed on, perhaps to this cell."""
+        connection, resume, migration.behind = migration.connection, migration.resume, behind
         if left.cell != self.migrations.cell:
-            if not self.migrations.follow(migration, behind, left, now):
+            if not self.migrations.follow(migration, left, now):
                 self._arrive(migration, now, gone_there=True)
-        elif (found := fate(self._scheduler.primary, connection.phone, resume, left)) is Fate.UNKNOWN:
+        elif (found := self.migrations.settle(connection.phone, resume, left, behind)) is Fate.UNKNOWN:
             self._hold(connection, resume, now)
         elif found is Fate.UNTAKEN:
-            self._turn_back(migration, behind, left, now)
+            self._turn_back(migration, left, now)
         else:
             self._arrive(migration, now, gone_there=found is Fate.EXPIRED)
 
-    def _turn_back(self, migration: Migration, behind: int, untaken: Departure, now: float) -> None:
-        if behind != self.migrations.cell:
-            if not self.migrations.turn_back(migration, behind, untaken, now):
+    def _turn_back(self, migration: Migration, untaken: Departure, now: float) -> None:
+        if migration.behind[0] != self.migrations.cell:
+            if not self.migrations.turn_back(migration, untaken, now):
                 self._arrive(migration, now, gone_there=True)
         elif (ours := self._table.get(migration.resume.session)) is not None and ours.left == untaken:
             self._take(migration, ours.piece(0), now)
@@ -357,7 +359,8 @@ class SessionManager:
             table.merge(piece)
             self._scheduler.outbox.add_piece(piece)
             if not theirs.left:  # or it is this cell's own copy, which nobody took
-                self._scheduler.outbox.when_saved(self.migrations.taking(migration))
+                question = self.migrations.cell, migration.stamp, migration.number
+                self.migrations.receipts.take(resume.session, question, migration.cell)
             self.adopted(Adopted([piece], replaced), now)
         if (session := table.get(resume.session)) is not None:
             connection.account.moved_in(session, now)
@@ -574,7 +577,8 @@ class SessionManager:
         owed = session is None and not (anew or gone_there) and self._doubt.owes_admission(connection.phone, resume)
         if session is not None and session.left:
             self._keep(resume, session, now)
-            self._follow(Migration(connection, resume, anew=anew), self.migrations.cell, session.left, now)
+            behind = self.migrations.cell, session.touched
+            self._follow(Migration(connection, resume, anew=anew), behind, session.left, now)
         elif owed or not self._doubt.allows(connection.phone, resume, session):
             self._hold(connection, resume, now)
         elif not gone_there and self._outsiders.hold_up(connection.phone, resume, session):
