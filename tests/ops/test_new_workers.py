@@ -5,6 +5,7 @@ import json
 import secrets
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -226,3 +227,14 @@ def test_a_new_worker_reaches_etcd_with_the_certificate_that_was_accepted(tmp_pa
 
     need("etcd")
     asyncio.run(with_etcd())
+
+
+def test_a_drain_or_its_undoing_holds_for_a_worker_that_ends_before_it_hears_of_it(tmp_path):
+    with hub(tmp_path, "abc") as fleet, ThreadPoolExecutor() as threads:
+        for method, said, role in ("POST", "a: draining", "spare"), ("DELETE", "a: no longer draining", "primary"):
+            (worker := worker_of(fleet, "a", 1)).suspend()
+            order = threads.submit(fleet.http, "a", "/drain", method)
+            until(lambda said=said: said in fleet.log("a"))
+            worker.kill()
+            order.result()
+            until(lambda role=role: all((fleet.cell("a", cell) or {}).get("role") == role for cell in (0, 1)))

@@ -12,7 +12,7 @@ from real_fleet import real_fleet
 
 from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
-from draftcell.admin.groups import needed
+from draftcell.admin.groups import near, needed
 from draftcell.cli import drain, recover, restart, status, upgrade
 from draftcell.errors import UserError
 from draftcell.lab.cluster import local_cell
@@ -75,6 +75,21 @@ def test_a_stalled_server_does_not_make_another_safe_to_stop():
     up = says("s0", "primary") | says("s1", "standby")
     assert "s0" not in needed(FLEET, up | says("s2", "standby"))
     assert "s0" in needed(FLEET, up | says("s2", "spare", concerns=[Concern("disk", "the disk has stalled")]))
+
+
+@pytest.mark.parametrize(
+    ("lend", "other", "safe"), [(True, "s1", True), (True, "s11", True), (False, "s11", False), (True, "s0", False)]
+)
+def test_the_last_verifier_in_a_cells_reach_is_not_safe_to_stop(lend, other, safe):
+    servers = tuple(
+        replace(each, verifier=replace(each.verifier, absent=each.name not in ("s0", other)))
+        for each in ring(12).servers
+    )
+    fleet = replace(FLEET, servers=servers, lend=lend)
+    up = {each.name: says(each.name, "standby")[each.name] for each in near(fleet, "s0")}
+    assert ("s0" not in needed(fleet, up)) == safe
+    up.pop(other, None)
+    assert "has a verifier" in needed(fleet, up)["s0"]
 
 
 def test_up_has_a_crowd_for_more_cells_than_servers(tmp_path):

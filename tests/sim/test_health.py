@@ -272,3 +272,11 @@ def test_a_link_that_has_gone_idle_since_an_edit_shows_no_difference_of_settings
     sim.run_until(lambda: sim.primary().name == "s3", 20, "the move")
     sim.run_for(5)
     assert not any("settings" in causes(sim, name) for name in sim.machines)
+
+
+def test_a_cell_with_no_verifier_in_reach_does_not_pass_for_served():
+    sim = running(1, stations=[{"server": each, "verifier": {"absent": True}} for each in (0, 1)])
+    assert state(sim).serving
+    sim.faults.kill(sim.machines["s2"])
+    sim.run_for(4)
+    assert state(sim).note == "not served: cell 0 has no verifier in reach"

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import CellView, Overview
+from draftcell.engine.lending.helpers import pool
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import CellSettings, Fleet, ServerSettings
 
@@ -70,9 +71,18 @@ def leaving(status: ServerStatus) -> bool:
     return status.draining or any(each.leaving for each in status.concerns)
 
 
+def _scarce_verifiers(fleet: Fleet, cell: CellSettings) -> set[str]:
+    """All that may check a cell's sessions, if some server that may hold it has none."""
+    candidates = fleet.candidates(cell)
+    if not any(fleet.model_of(name).absent for name in candidates):
+        return set()
+    return {*candidates, *(pool(fleet.ring, cell.home) if fleet.lend else ())}.intersection(fleet.verifiers())
+
+
 def near(fleet: Fleet, name: str) -> list[ServerSettings]:
-    """The others that may hold that server's cells."""
-    others = {other for names in map(fleet.candidates, fleet.cells) if name in names for other in names} - {name}
+    """The others that may hold that server's cells, or check them in its place."""
+    circles = ([*fleet.candidates(cell), *_scarce_verifiers(fleet, cell)] for cell in fleet.cells)
+    others = {other for names in circles if name in names for other in names} - {name}
     return [server for server in fleet.servers if server.name in others]
 
 
@@ -92,4 +102,7 @@ def needed(fleet: Fleet, up: Up) -> dict[str, str]:
                 found[name] = f"cell {cell.id} needs two other servers that take work"
             elif name in cell.site and others.isdisjoint(cell.site):
                 found[name] = f"cell {cell.id} needs one of its site's machines, {' or '.join(cell.site)}"
+        for name in (verifiers := _scarce_verifiers(fleet, cell)):
+            if willing.isdisjoint(verifiers - {name}):
+                found.setdefault(name, f"cell {cell.id} needs another server that has a verifier")
     return found

@@ -109,6 +109,8 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
             yield Concern("shaper", silent, number)
     if phones := len(service.relayed()):
         yield Concern("unreached", f"{phones} phones of cell {number} reach this server only through a standby", number)
+    if service.engines.known and not service.engines.given:
+        yield Concern("waiting", f"cell {number} has no verifier in reach", number)
     if now - service.engines.lost_at < LASTING_S:
         yield Concern("engine", f"replies in cell {number} wait, as no verifier in reach has their engine", number)
     if now - cell.meter.full_at < LASTING_S:

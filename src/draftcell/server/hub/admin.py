@@ -61,6 +61,14 @@ class ParentAdmin:
     async def command(self, request: web.Request) -> web.Response:
         return self._joined_status(await self._change(request))
 
+    async def drain(self, request: web.Request) -> web.Response:
+        """One worker judges the order, which then holds for all."""
+        await self._muster(request)
+        if (answer := await self._ask(self._answering()[0], request)).status != web.HTTPOk.status_code:
+            return answer
+        self._crew.set_draining(request.method == "POST")
+        return await self.command(request)
+
     async def erase(self, request: web.Request) -> web.Response:
         answers = await self._change(request)
         if (answer := _worst(answers)).status == web.HTTPOk.status_code:
@@ -119,10 +127,13 @@ class ParentAdmin:
             raise web.HTTPServiceUnavailable(text=NO_ANSWER)
         return answers
 
-    async def _change(self, request: web.Request) -> dict[int, web.Response]:
+    async def _muster(self, request: web.Request) -> None:
         await request.read()
         if not await self._crew.muster():
             raise UserError(STARTING)
+
+    async def _change(self, request: web.Request) -> dict[int, web.Response]:
+        await self._muster(request)
         return dict(enumerate(await asyncio.gather(*(self._ask(life, request) for life in self._crew.lives))))
 
     async def _ask(self, life: Life, request: web.Request) -> web.Response:
@@ -156,7 +167,7 @@ class ParentAdmin:
         return msgspec.structs.replace(
             each[0],
             start=parent.start_id,
-            draining=all(part.draining for part in each),
+            draining=any(part.draining for part in each),
             problem=concerns[0].text if concerns and concerns[0].outage else "",
             cells=sorted((cell for part in each for cell in part.cells), key=lambda cell: cell.cell),
             concerns=concerns,
@@ -197,8 +208,8 @@ def parent_app(parent: "Parent") -> web.Application:
             web.get("/live", admin.through_one),
             *(web.post(path, admin.through_one) for path in ("/reload", "/restart", "/settings", "/settings/check")),
             web.post(f"{CELL}/recover", admin.through_one),
-            web.post("/drain", admin.command),
-            web.delete("/drain", admin.command),
+            web.post("/drain", admin.drain),
+            web.delete("/drain", admin.drain),
             web.delete("/sessions", admin.command),
             web.post("/erase", admin.erase),
             web.route("*", CELL + "/{rest:.*}", admin.passed),

@@ -58,6 +58,13 @@ class Crew:
     def drain(self, stopping: bool = False) -> None:
         self.ending, self.stopping = True, self.stopping or stopping
 
+    def set_draining(self, draining: bool) -> None:
+        """For an operator's order that one worker has taken. Another may hang or end before it does."""
+        self.brief_again()
+        for life in self.lives:
+            life.standing = life.standing._replace(draining=draining)
+        self.tell("drain" if draining else "undrain")
+
     def draining(self) -> bool:
         return any(life.standing.draining for life in self.lives)
 

@@ -142,8 +142,12 @@ class Worker:
         self._parent.files = files
         self._reloader.open_directory()
 
-    def drain(self, stopping: bool) -> None:
+    def drain(self, stopping: bool = False) -> None:
         self._node.drain(stopping)
+        self.report()
+
+    def undrain(self) -> None:
+        self._node.undrain()
         self.report()
 
     def report(self) -> None:
