@@ -127,19 +127,6 @@ def test_a_conversion_that_runs_out_of_room_at_any_step_is_finished_by_the_next_
     assert room > 10
 
 
-NO_ROOM = pytest.RaisesExc(UserError, match="cannot upgrade the data folder.*No space left")
-
-
-@pytest.mark.xfail(strict=True, raises=NO_ROOM, reason="full-disk-cannot-start.md")
-def test_an_old_folder_on_a_full_disk_gives_its_sessions(old, monkeypatch):
-    def fill_up(*arguments):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    monkeypatch.setattr(os, "pwrite", fill_up)
-    convert(old[0])
-    assert held(old[0]) == old[1]
-
-
 def test_a_bad_bit_in_the_header_of_an_old_folder_costs_no_session(tmp_path, old):
     with closing(sqlite3.connect(old[0] / layout.SQLITE)) as db:  # or else SQLite's log has another copy of it
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")

@@ -2,17 +2,25 @@
 
 import asyncio
 import json
+import re
+import shutil
+import sqlite3
 import tarfile
 from array import array
 from contextlib import closing
 from pathlib import Path
+from resource import RLIMIT_FSIZE, getrlimit
 
 import jwt
 import msgspec
+import psutil
 import pytest
+from disk.test_full_disk import full
 from folders import reopened
-from real_fleet import RealFleet, contents, refusal, resumed
+from real_fleet import RealFleet, contents, refusal, resumed, until
 
+from draftcell.disk.files import SPARE_BYTES
+from draftcell.disk.layout import SQLITE, old_files
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.net.credentials import Credentials
@@ -49,6 +57,32 @@ def test_every_session_resumes_where_its_phone_had_got_to(fleet):
         rest = asyncio.run(resumed(fleet, "a", phone, request, len(seen) - 1))
         assert seen[:-1] + rest == target_reply(1, request)
     assert fleet.cell("a")["epoch"] > 1
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("workers", [1, 2])
+def test_an_old_folder_on_a_full_disk_gives_its_sessions_and_is_converted_once_there_is_room(fleet, workers):
+    cells = (CellSettings(id=number, home="a") for number in range(workers))
+    fleet.write(msgspec.structs.replace(fleet.settings, cells=tuple(cells)))
+    with closing(sqlite3.connect(fleet.folder / "a" / SQLITE)) as db:  # so that each file is under the limit
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    before = {path: path.read_bytes() for path in old_files(fleet.folder / "a")}
+    fleet.workers = {"a": workers}
+    with full(SPARE_BYTES - 1):
+        fleet.start("a")
+    until(lambda: fleet.cell("a"))
+    for name in "bc":
+        shutil.rmtree(fleet.folder / name)
+        fleet.start(name)
+    primary = until(lambda: next((name for name in "bc" if fleet.cell(name).get("serving")), None))
+    for phone, request, seen in replies(fleet):
+        rest = asyncio.run(resumed(fleet, primary, phone, request, len(seen) - 1))
+        assert seen[:-1] + rest == target_reply(1, request)
+    assert "a" not in fleet.cell(primary)["standbys"] and all(path.read_bytes() == before[path] for path in before)
+    psutil.Process(fleet.servers["a"].process.pid).rlimit(RLIMIT_FSIZE, getrlimit(RLIMIT_FSIZE))
+    fleet.settled("a")
+    assert not old_files(fleet.folder / "a")
+    assert not Path(re.search(r"/dev/shm/[\w-]+", fleet.log("a"))[0]).exists()
 
 
 @pytest.mark.parametrize("name", "abc")

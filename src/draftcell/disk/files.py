@@ -12,6 +12,7 @@ from draftcell.errors import UserError
 
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 SPARE_BYTES = 1 << 20
+IN_MEMORY = "/dev/shm/draftcell-unconverted-"  # how the path of such a copy begins (`disk.in_memory`)
 LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
 
 
@@ -80,6 +81,8 @@ def unusable(path: Path, error: Exception) -> UserError:
 
 def is_full(folder: Path) -> bool:
     """Whether its disk lacks `SPARE_BYTES`. Only a write meets a quota too."""
+    if str(folder).startswith(IN_MEMORY):
+        return True
     try:
         with tempfile.TemporaryFile(dir=folder) as file:
             file.write(os.urandom(SPARE_BYTES))

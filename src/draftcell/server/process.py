@@ -13,6 +13,7 @@ from draftcell.cell.node import Node
 from draftcell.cell.standing import Standing
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
+from draftcell.disk.in_memory import folder_to_open
 from draftcell.editions.denials import Denials
 from draftcell.engine.batch_event import batch_event
 from draftcell.engine.runner import OnBatch
@@ -151,14 +152,15 @@ async def _take_holdings(
     launch, fleet = config.launch, config.fleet
     verifier = NoVerifier() if config.server.disk_only else await trial.load_verifier(config.model, clock, launch.name)
     store = open_store(fleet.records, config.number)
-    binding = Binding(store, fleet, launch.data, launch.name)
+    data = stack.enter_context(folder_to_open(launch.data, signals.restart))
+    binding = Binding(store, fleet, data, launch.name)
     records = CellRecords(store, binding)
     stack.push_async_callback(records.close)
-    await binding.start(Adoption(launch.data, fleet.retention_s, config.model, verifier))
-    disk = DataFolder(launch.data, fleet.retention_s, signals.start_again)
+    await binding.start(Adoption(data, fleet.retention_s, config.model, verifier))
+    disk = DataFolder(data, fleet.retention_s, signals.start_again)
     stack.callback(disk.close)
     trial.save()
-    erasures = ErasureLog(launch.data)
+    erasures = ErasureLog(data)
     stack.callback(asyncio.create_task(erasures.run()).cancel)
     return Holdings(verifier, store, binding, records, disk, erasures)
 

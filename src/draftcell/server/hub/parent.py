@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import signal
 import socket
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from draftcell.cell.standing import Standing
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import share_folder
+from draftcell.disk.in_memory import folder_to_open
 from draftcell.editions.denials import Denials
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
@@ -83,6 +85,7 @@ class Parent:
 
     async def start(self, signals: Signals) -> None:
         config, stack = self._config, self._stack
+        self._data = stack.enter_context(folder_to_open(config.launch.data, signals.restart))
         texts = await self._load()
         signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
         await process.listen_for_peers(config, partial(Caller, self._peers_of), stack)
@@ -121,7 +124,7 @@ class Parent:
 
     def brief(self, number: int, standing: Standing) -> Brief:
         return Brief(
-            self._config.launch,
+            dataclasses.replace(self._config.launch, data=self._data),
             self._fleet,
             self._config.fleet,
             self._accepted,
@@ -197,8 +200,9 @@ class Parent:
 
     async def _load(self) -> dict[str, bytes]:
         """Returns the model's files for phones."""
-        fleet, data, model = self._fleet, self._config.launch.data, self._config.model
-        self.verifier = verifier = await (trial := TrialRecord(data)).load_verifier(model, self._clock, self._name)
+        fleet, data, model = self._fleet, self._data, self._config.model
+        trial = TrialRecord(self._config.launch.data)
+        self.verifier = verifier = await trial.load_verifier(model, self._clock, self._name)
         with self._accepted.named_by(fleet) as held:
             self._store = await self._stack.enter_async_context(opened(held.records))
         self._binding = Binding(self._store, fleet, data, self._name)

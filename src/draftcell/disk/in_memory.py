@@ -1,0 +1,59 @@
+"""A folder of an earlier format needs room to be converted. Without that, a server runs on a copy of it in memory.
+
+The copy counts as a full disk, so the server gives what it holds and confirms nothing. The folder itself is left as it
+is, and is converted by the start that follows once there is room.
+"""
+
+import asyncio
+import hashlib
+import logging
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from draftcell.disk import layout
+from draftcell.disk.files import IN_MEMORY, SPARE_BYTES, is_full, lock
+from draftcell.errors import UserError
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 1.0
+
+
+@contextmanager
+def folder_to_open(folder: Path, restart: Callable[[], object]) -> Iterator[Path]:
+    """The copy's name follows from the folder's, so a start deletes any that a killed server has left."""
+    copy = Path(IN_MEMORY + hashlib.sha256(bytes(folder.absolute())).hexdigest()[:16])
+    shutil.rmtree(copy, ignore_errors=True)
+    if not (needed := _room_needed_bytes(folder)):
+        yield folder
+        return
+    lack = f"{folder}: upgrading the data folder needs {needed >> 20} MiB free"
+    with ExitStack() as stack:
+        stack.callback(os.close, lock(folder))
+        stack.callback(shutil.rmtree, copy, ignore_errors=True)
+        try:
+            copy.mkdir(0o700)
+            for path in filter(Path.is_file, folder.iterdir()):
+                shutil.copy(path, copy)
+        except OSError as error:
+            raise UserError(f"{lack}, and {copy.parent} cannot take a copy: {error.strerror}") from None
+        log.error("%s. Until then the server gives what it holds from %s, and saves nothing.", lack, copy)
+        stack.callback(asyncio.create_task(_await_room(folder, restart)).cancel)
+        yield copy
+
+
+def _room_needed_bytes(folder: Path) -> int:
+    """0 if the disk has it, or there is nothing to convert."""
+    if not (old := layout.old_files(folder)) or layout.is_converted(folder):
+        return 0
+    needed = sum(path.lstat().st_size for path in old) + 2 * SPARE_BYTES
+    return needed if shutil.disk_usage(folder).free < needed or is_full(folder) else 0
+
+
+async def _await_room(folder: Path, restart: Callable[[], object]) -> None:
+    while await asyncio.to_thread(_room_needed_bytes, folder):
+        await asyncio.sleep(LOOK_EVERY_S)
+    restart()
