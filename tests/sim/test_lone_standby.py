@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 from sim.test_doubt import reaches_the_mark
+from sim.test_notices import CLOSED, publish
 from sim.test_site_disk import DISK, sited
 from simulated import LONG, Probe, doubts, flowing, running
 
@@ -95,7 +96,6 @@ def test_the_other_takes_over_with_no_doubt():
     assert len(flowing(sim, 0.9)) == 2 and not sim.record(0).unmerged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
 def test_one_that_returns_stands_in_for_a_site_disk_too():
     sim = sited(2, servers=3)
     start, _ = (sim.faults.inject("kill", sim.machines[name]) for name in ("s1", "s2"))
@@ -124,13 +124,13 @@ def test_what_a_process_has_agreed_outlasts_its_cells_absence_from_the_fleet_fil
     assert after.cover.reserve(record).name == "s1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
 def test_a_stand_in_that_has_died_again_blocks_no_takeover():
+    """The store is only out of reach. After a break, no cell recovers without two of its servers."""
     sim = running(2, servers=4)
     starts = [sim.faults.inject("kill", sim.machines[name]) for name in ("s1", "s3")]
     sim.run_for(3)
     sim.store.swap_late = lambda *swap: None
-    mend = sim.store.stop()
+    mend = sim.store.cut_off(None)
     starts[0]()
     sim.run_for(8)
     sim.faults.inject("kill", sim.machines["s1"])
@@ -142,7 +142,6 @@ def test_a_stand_in_that_has_died_again_blocks_no_takeover():
     assert len(flowing(sim)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
 def test_one_that_returns_stands_in_for_a_standby_that_has_restarted():
     sim, start = without_s1()
     sim.store.swap_late = lambda *swap: None
@@ -150,6 +149,65 @@ def test_one_that_returns_stands_in_for_a_standby_that_has_restarted():
     sim.faults.inject("kill", sim.machines["s2"])()
     start()
     sim.run_for(10)
+    sim.faults.inject("kill", sim.machines["s2"])
+    sim.run_for(1)
+    assert len(flowing(sim)) == 2
+
+
+def test_nor_does_one_that_nobody_could_replace():
+    sim, mend = covered()
+    start = sim.faults.inject("kill", sim.machines["s1"])
+    assert len(flowing(sim, 1)) == 2
+    assert sim.machines["s2"].node.cells[0].context.cover.reserve(sim.record(0)) is None
+    start()
+    sim.run_for(4)
+    sim.faults.inject("kill", sim.machines["s2"])
+    sim.run_for(1)
+    assert len(flowing(sim)) == 2
+    mend()
+
+
+@pytest.mark.parametrize("lands", [False, True])
+def test_one_stands_in_although_a_swap_may_yet_land(lands, monkeypatch):
+    """If it does, the standby must read that record by the agreement too."""
+    sim, start = without_s1()
+    sim.run_for(3)
+    swap, version = RecordClient.swap, sim.record(0).version
+
+    def last_call(client, cell, old, new, done, failed):
+        def cut_off(*_):
+            sim.faults.cut_from_records(sim.machines["s0"])
+            failed("silent")
+
+        monkeypatch.undo()
+        swap(client, cell, old, new, cut_off, failed) if lands else sim.world.after(0.01, cut_off)
+
+    monkeypatch.setattr(RecordClient, "swap", last_call)
+    publish(sim, CLOSED)
+    start()
+    sim.run_for(8)
+    assert sim.record(0).version == version + lands
+    heal = sim.faults.inject("partition", sim.machines["s2"])
+    (probe := Probe(sim)).ask(LONG)
+    sim.run_for(1)
+    assert probe.tokens()
+    probe.link.close()
+    sim.faults.inject("kill", sim.machines["s0"])
+    heal()
+    sim.run_for(4)
+    reaches_the_mark(sim, probe)
+
+
+def test_or_the_store_failed_between_the_two_swaps_that_leave_a_standby_alone():
+    sim = running(2, servers=3)
+    start = sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_until(lambda: len(sim.record(0).standbys) == 1, 3, "the first swap", step_s=0.001)
+    sim.run_for(0.01)
+    sim.store.swap_late = lambda *swap: None
+    sim.store.stop()
+    start()
+    sim.run_for(8)
+    assert sim.record(0).skips
     sim.faults.inject("kill", sim.machines["s2"])
     sim.run_for(1)
     assert len(flowing(sim)) == 2

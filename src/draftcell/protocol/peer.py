@@ -104,7 +104,7 @@ class Record(Struct, frozen=True, gc=False):
     @property
     def lone(self) -> bool:
         """It has one standby and no reserve, so acks may come to rest on any candidate (`replication.cover`)."""
-        return not (self.skips or self.quorum or self.site) and len(self.standbys) == 1
+        return len(self.standbys) == 1 and not (self.quorum or (self.reserve and self.reserve.start != NO_PROCESS))
 
     @property
     def savers(self) -> list[str]:
@@ -357,7 +357,7 @@ class Confirm(Step):
     sent_at: Seconds
     condition: Condition
     doubted_version: int = 0  # of the record, which it must see change before it could take over
-    covered_version: int = 0  # of the record, whose `Write.cover` it has agreed to
+    covered: bool = False  # it has everything, and goes by that write's `cover`
 
 
 class Decline(Step):

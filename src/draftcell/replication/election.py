@@ -262,13 +262,15 @@ class Election:
             self._refusal = ""
             if landed:
                 self._won(claim)
+            else:
+                self._context.cover.claims[claim.record.epoch] -= 1
 
         def refused(reason: str) -> None:
             self._failed(reason)
             self.claiming, self._refusal = False, self.waiting_for
 
         self._busy = self.claiming = True
-        self._context.cover.claimed = max(self._context.cover.claimed, claim.record.epoch)
+        self._context.cover.claims[claim.record.epoch] += 1
         self._context.stored.swap(claim.record, answered, refused)
 
     def _failed(self, reason: str) -> None:

@@ -45,7 +45,6 @@ class Follower:
         self.confirmed = 0  # it has every write up to this one
         self.fresh_at = -inf  # when that write was sent
         self.doubted_version = 0  # of the record, which must change before it is sure of the store
-        self.covered: tuple[Member | None, int] = None, 0  # the process that agreed to a `cover`, and of which version
         self.unsent: Write | None = None
         self.sent_at = -inf  # a write
         self._owed: deque[tuple[int, float]] = deque()  # later writes, and when they were made

@@ -28,6 +28,7 @@ from draftcell.replication.membership import Membership
 from draftcell.replication.notice import NoticeRank
 from draftcell.replication.outsiders import Outsiders
 from draftcell.replication.site import Site
+from draftcell.replication.stand_in import StandIn
 from draftcell.replication.streams import Streams
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions import lines, other_texts
@@ -81,6 +82,7 @@ class Primary:
         self.outsiders = Outsiders(context, self, claim.without)
         self.notice = NoticeRank(self.table, self.membership, self.doubt)
         self.site = Site(context, self)
+        self.stand_in = StandIn(context, self)
         self.released = 0  # the last write that was
         self._context = context
         self._streams = Streams(context, self)
@@ -422,20 +424,7 @@ class Primary:
 
     def _binding(self) -> list[Record]:
         """The records that acks must honour, with any `cover` that their standby has agreed to."""
-
-        def agreed(record: Record) -> bool:
-            follower = self.in_sync.followers.get(record.standbys[0].name)
-            return follower is not None and follower.covered == (record.standbys[0], record.version)
-
-        read = self._context.cover.read
-        return [read(each) if each.lone and agreed(each) else each for each in self.membership.binding]
-
-    def _seek_cover(self) -> None:
-        record, in_sync = self.membership.record, self.in_sync
-        for name in record.candidates if record.lone and self.membership.trouble else ():
-            follower = in_sync.followers.get(name)
-            if follower and follower.member and follower.confirming and name not in (*record.names, *in_sync.late):
-                self._context.cover.agree(record, follower.member)
+        return list(map(self.stand_in.read, self.membership.binding))
 
     def may_count_on(self, name: str) -> bool:
         """A record that has landed or may yet land names that server, or the next one could."""
@@ -462,18 +451,17 @@ class Primary:
             wanted = None
         wanted = wanted and replace(wanted, site=site.to_name(wanted.standbys), retention=self._retention)
         if self._inheritance.complete and not self.doubt.recorded:
-            wanted = wanted or self._context.cover.read(membership.record)
+            wanted = wanted or membership.record
         may_swap = self._copy.synced >= self._inheritance.written and self._unaccounted_at() is None
         listed = filter(None, map(in_sync.of, membership.record.standbys))
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
-        covered = self._context.cover.reserve(membership.record) is not None  # which only a new version ends
         still_open = lines.still_open(self.table.lines)
         wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found, open_lines=still_open)
         wanted = wanted and self.former.named_in(replace(wanted, notice=self.notice.latest), membership.record)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
-        membership.steer(now, wanted if may_swap else None, again=doubted or covered)
-        self._seek_cover()
+        membership.steer(now, wanted if may_swap else None, again=doubted)
+        self.stand_in.review()
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]
         skipped = late if membership.trouble and self.held_s(now) < HEARTBEAT_S else self._skipped if late else []
         if skipped and skipped != self._skipped:

@@ -171,8 +171,7 @@ class Standby:
             self._condition = write.sent_at, self._context.condition()
         standing = self._condition[1], self._context.stored.doubted_version
         confirm = peer.Confirm(write.cell, write.epoch, write.sync, write.seq, write.sent_at, *standing)
-        if write.cover and self._context.cover.agree(write.record, write.cover) == write.cover:
-            confirm.covered_version = write.record.version
+        confirm.covered = write.in_step and self._context.cover.agree(write.record, self._context.me, write.cover)
         self._reply(sender, merged, confirm)
         return True
 

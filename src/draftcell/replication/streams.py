@@ -53,7 +53,7 @@ class Streams:
         told, self._told_lines = self._told_lines, table.lines
         news = None if table.lines is told else lines.news(told, table.lines)
         asked, self._told_waits = waits.news(self._told_waits, table.waits), table.waits
-        cleared, cover = self._primary.doubt.marks(pieces), context.cover.reserve(record)
+        cleared = self._primary.doubt.marks(pieces)
         for follower in self._in_sync.followers.values():
             follower.owe(self.seq, now)
             if follower.catch_up is not None:
@@ -62,7 +62,7 @@ class Streams:
                 early = self.seq >= follower.early_seq and follower.stage != Stage.IN_STEP
                 sent = self._from_the_start(follower, pieces) if early else pieces if follower.fed else []
                 write = peer.Write(*step, *standing, sent, news, asked, cleared, early, barred)
-                write.cover = cover if cover and follower.member in record.standbys else None
+                write.cover = self._primary.stand_in.named_to(follower.name)
                 self._send(follower, write, now)
 
     def pace(self, reserve: Member | None, now: float) -> None:
@@ -231,12 +231,11 @@ class Streams:
 
     def _confirmed(self, follower: Follower, catch_up: CatchUp, confirm: peer.Confirm, now: float) -> None:
         follower.condition, follower.doubted_version = confirm.condition, confirm.doubted_version
-        if confirm.covered_version:
-            follower.covered = follower.member, confirm.covered_version
         if follower.stage == Stage.CATCHING_UP and confirm.seq > catch_up.asked_seq:
             follower.restart(now)  # replies come in order, so a step of the catch-up or its answer was lost
             return
         counts_from = min(follower.early_seq, follower.in_step_seq if follower.stage == Stage.IN_STEP else inf)
         if confirm.seq >= max(counts_from, follower.confirmed):
             follower.confirm(confirm.seq, confirm.sent_at)
+            self._primary.stand_in.confirmed(follower, confirm)
             self._primary.release()
