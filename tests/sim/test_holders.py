@@ -168,10 +168,10 @@ def test_a_phone_that_goes_on_asking_keeps_a_forgotten_servers_text_past_the_ret
     reaches_the_mark(sim, probe)
 
 
-def test_a_dead_server_holds_up_no_phone_without_tokens_and_an_operator_can_give_it_up():
-    sim = running(1, servers=9, for_s=1)
+def test_a_dead_server_holds_up_no_repeated_ask_and_an_operator_can_give_it_up():
+    sim = running(1, {"cell": 1, "count": 1}, servers=9, for_s=1)
     sim.faults.inject("kill", sim.machines["s8"])
-    assert keeps_asking(sim, resume(sim, []), 1) == ["unknown_session"]
+    assert keeps_asking(sim, resume(sim, [], cell=1, from_cell=0), 1) == ["unknown_session"]
     probe, epoch = resume(sim, [1, 2, 3]), sim.record(0).epoch
     assert not keeps_asking(sim, probe, 3)
     assert any("`draftcell recover --without s8`" in each.text for each in sim.primary().node.concerns())
@@ -190,31 +190,54 @@ def test_a_resume_that_began_to_wait_for_a_dead_server_goes_on_waiting_after_the
     assert keeps_asking(sim, resume(sim, [1, 2, 3]), 4) == ["unknown_session"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
 def test_a_resume_from_the_start_waits_for_a_forgotten_server_too():
     sim, _, _ = with_that_home_off_and_forgotten()
     assert not keeps_asking(sim, resume(sim, []), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
-def test_a_wait_for_a_forgotten_server_outlasts_a_failover_after_the_retention():
-    sim, probe, _ = with_that_home_off_and_forgotten()
-    for _ in range(7):
-        if keeps_asking(sim, again := resume(sim, probe.tokens()[:1]), 5):
-            pytest.fail("the wait ended before the failover")
+@pytest.mark.parametrize("position", [0, 1])
+@pytest.mark.parametrize("fault", ["kill", "power_cut"])
+def test_a_wait_for_a_forgotten_server_outlasts_a_failover_after_the_retention(fault, position):
+    sim, probe, start = with_that_home_off_and_forgotten()
+    for turn in range(9):
+        again = resume(sim, probe.tokens()[:position])
+        assert not keeps_asking(sim, again, 5)
         again.link.close()
-    sim.faults.inject("kill", sim.primary())
+        if turn == 6:
+            sim.faults.inject(fault)()
+            sim.run_for(6)
+    start()
+    sim.run_until(lambda: sim.serving() and stored(sim, LONG), 8, "the reply to be merged")
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("home", ["s0", "s6"])  # of which it is a late candidate, so it is never called as a standby
+def test_a_wait_for_a_forgotten_server_outlasts_the_edit_that_makes_it_a_candidate_again(home):
+    sim, probe, start = with_that_home_off_and_forgotten()
+    again = resume(sim, probe.tokens()[:1])
+    assert not keeps_asking(sim, again, 2)
+    sim.reload(at_home(sim.fleet, home))
+    assert not keeps_asking(sim, again, 6)
+    sim.faults.inject("kill")()
+    sim.run_for(6)
+    again = resume(sim, probe.tokens()[:1])
+    assert not keeps_asking(sim, again, 2)
+    again.link.close()
+    start()
+    sim.run_until(lambda: sim.serving() and stored(sim, LONG), 8, "the reply to be merged")
+    sim.run_for(5)
+    reaches_the_mark(sim, probe)
+
+
+def test_a_server_gives_up_no_other_that_only_its_own_file_lacks():
+    sim = running(1, servers=5, for_s=3)
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: sim.serving() and sim.record(0).unmerged, 5, "a doubt")
+    sim.primary().node.reload(replace(sim.fleet, servers=sim.fleet.servers[:4]))
+    sim.primary().node.recover(0)
     sim.run_for(3)
-    assert not keeps_asking(sim, resume(sim, probe.tokens()[:1]), 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="former-candidate-that-nobody-remembers.md")
-def test_a_wait_for_a_forgotten_server_outlasts_the_edit_that_makes_it_a_candidate_again():
-    sim, probe, _ = with_that_home_off_and_forgotten()
-    if keeps_asking(sim, again := resume(sim, probe.tokens()[:1]), 2):
-        pytest.fail("it never waited")
-    sim.reload(replace(sim.fleet, cells=(replace(sim.fleet.cells[0], home="s0"),)))
-    assert not keeps_asking(sim, again, 3)
+    assert sim.record(0).unmerged == ("s4",)
 
 
 @pytest.mark.parametrize("lists_survive", [False, True])

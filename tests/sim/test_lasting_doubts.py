@@ -6,7 +6,7 @@ from sim.test_differing import resume
 from sim.test_holders import keeps_asking
 from sim.test_notices import CLOSED, OPEN, publish
 from sim.test_notices_in_doubt import told
-from sim.test_scripted_histories import RETENTION_S
+from sim.test_scripted_histories import RETENTION_S, SESSION
 from sim.test_site_disk import cut, sited
 from sim.test_vouching import Doubted
 from simulated import LONG, Probe, flowing, running
@@ -104,9 +104,14 @@ def admitted_by_the_missing_server(cells=1):
     return history
 
 
-def waits_out_the_retention(sim, **place):
+def moved(sim):
+    (probe := Probe(sim, cell=1)).send(wire.Resume(1, SESSION, 0, from_cell=0, admitted=True))
+    return probe
+
+
+def waits_out_the_retention(sim, ask=lambda sim: resume(sim, [])):
     for _ in range(RETENTION_S + 5):
-        probe = resume(sim, [], **place)
+        probe = ask(sim)
         assert not keeps_asking(sim, probe, 1) and not probe.all(wire.Admit)
         probe.link.close()
 
@@ -121,9 +126,11 @@ def test_an_admitted_reply_with_no_tokens_waits_for_as_long_as_its_phone_asks(re
     assert not keeps_asking(history.sim, probe := resume(history.sim, []), 4) and probe.tokens()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-reply-unknown-after-a-long-doubt.md")
 def test_so_does_one_whose_rider_has_moved():
-    waits_out_the_retention(admitted_by_the_missing_server(cells=2).sim, cell=1, from_cell=0)
+    history = admitted_by_the_missing_server(cells=2)
+    waits_out_the_retention(history.sim, moved)
+    history.start("s3")
+    assert not keeps_asking(history.sim, probe := moved(history.sim), 4) and probe.tokens()
 
 
 def test_the_same_request_in_full_is_served_after_the_retention():

@@ -461,7 +461,7 @@ MUTANTS = {
     ),
     "wait-unlogged": (her_server_returns_in_a_power_cut, (SessionLog._take_standing, "entry.waits", "{}")),
     "wait-unmerged": (her_server_returns_and_leads, (Primary.__init__, "claim.waits", "()")),
-    "wait-outlives-doubt": (an_old_disk_returns_after_a_final_error, (Doubt._end, "self.void_waits()", "")),
+    "wait-outlives-doubt": (an_old_disk_returns_after_a_final_error, (Doubt.void, "in unmet}", "in ()}")),
     "unconfirmed": (
         a_primary_that_is_cut_off_says_nothing,
         (SessionManager._hold, "self._scheduler.outbox.post", "self._send"),

@@ -295,6 +295,7 @@ export class Session extends EventTarget {
       from_cell: cell === this.#cell ? null : cell,
       ...(final.length > 0 && { text_hash: hashOf(final) }),
       ...(this.#proving && { position: this.#place.length, text_hash: this.#place.textHash, trial: true }),
+      ...(this.#id && final.length === 0 && cell !== this.#cell && { admitted: true }),
       ...(this.#doubtThere && { vouch_there: this.#vouchTo(...this.#doubtThere) }),
     };
   }

@@ -67,7 +67,7 @@ const files = checked("a map of files", (value) => Object.values(value).every(([
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 const VOUCH = { vouch: count };
 // For fields that were left out, if a later one is there.
-const BLANKS = { text_hash: 0, vouch: 0, wording: null, vouch_there: 0 };
+const BLANKS = { text_hash: 0, vouch: 0, wording: null, vouch_there: 0, trial: false };
 const WORDING = { wording: wordingOrNil };
 /** An `Ack` at this position is a `Wait`. */
 const NOWHERE = 65535;
@@ -84,6 +84,7 @@ const MESSAGES = [
     WORDING,
     { vouch_there: count },
     { trial: bool },
+    { admitted: bool },
   ],
   [
     3,
@@ -137,7 +138,7 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 export function encode(message) {
   const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
-  const needsBlanks = ["wording", "marks", "vouch_there", "trial"].some((name) => name in message);
+  const needsBlanks = ["wording", "marks", "vouch_there", "trial", "admitted"].some((name) => name in message);
   return encoder.encode([tag, ...write(needsBlanks ? { ...BLANKS, ...message } : message)]);
 }
 

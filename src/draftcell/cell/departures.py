@@ -66,11 +66,12 @@ class Departures:
         found = settle(fetch.phone, request, fetch.after, fetch.behind) if fetch.after else Fate.TAKEN
         notice = fetch.phone == OPERATOR  # which is named by its hash, and stays this cell's
         sure = notice or primary.doubt.allows(fetch.phone, request, session)
+        sure &= not (session is None and fetch.owed and primary.doubt.owes_admission(fetch.phone, request))
         term = self._context.cell, primary.epoch, primary.doubt.name
         if found is Fate.UNKNOWN or (found is Fate.TAKEN and not sure):
             answer.doubted = term
             primary.doubt.hold(fetch.phone, request, now)
-        elif not (notice or fetch.after) and primary.outsiders.hold_up(fetch.phone, request, session):
+        elif fetch.owed and not (notice or fetch.after) and primary.outsiders.hold_up(fetch.phone, request, session):
             answer.doubted = term
         elif found is not Fate.TAKEN:
             answer.untaken = found is Fate.UNTAKEN

@@ -272,6 +272,7 @@ class Session:
             there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
             resume = Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there)
             resume.trial = self._proving
+            resume.admitted = self.id is not None and not resume.owed(self._cell)
             data = encode_resume(resume)
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
         answer_s = (ANSWER_WITHIN_S + upload_s) * 2 ** min(repeats, MOST_DOUBLINGS)

@@ -67,6 +67,7 @@ class Record(Struct, frozen=True, gc=False):
     candidates: tuple[str, ...] = ()  # that its primary may have sent text to (`replication.holders`)
     former: tuple[tuple[str, Stamp], ...] = ()  # candidates, each with the second in which it left
     notice: Rank = (0, 0)  # of the latest that may have been published
+    added: tuple[str, ...] = ()  # as candidates since the last census, and not merged yet
 
     @property
     def term(self) -> int:
@@ -452,6 +453,7 @@ class Fetch(Message):
     had: Count = 0  # the moves of any copy that the asker has, which may have begun apart from this one
     vouch: Count = 0  # the rider's, for this cell
     trial: bool = False  # as in her `Resume`
+    owed: bool = False  # likewise
     behind: Behind = (0, 0)  # of `after`
 
 

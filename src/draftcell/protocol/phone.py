@@ -169,6 +169,7 @@ class Vouching(Message, kw_only=True):
 class Moving(Vouching, kw_only=True):
     vouch_there: Count = 0  # for the other cell that a `Doubted` named
     trial: bool = False  # the phone will not wait for this text, so no cell need keep its place
+    admitted: bool = False  # or else a resume from position 0 that names another cell may be a repeated ask
 
 
 class Ask(Vouching, tag=1):
@@ -220,6 +221,10 @@ class Resume(Moving, tag=2):
     waited_ms: Count = 0  # since the last new token, so that a new primary serves the longest wait first
     from_cell: Count | None = None  # the cell that last served the session, if the rider has moved
     text_hash: Annotated[int, Meta(ge=0, lt=2**32)] | None = None  # the running hash of the tokens that the phone has
+
+    def owed(self, cell: int) -> bool:
+        """Whether its phone has been told that the session is saved. It was sent to that cell."""
+        return bool(self.position) or self.admitted or self.from_cell in (None, cell)
 
 
 class Draft(Message, tag=3):

@@ -20,7 +20,7 @@ from dataclasses import replace as replace_fields
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Rank, Record, Waits, Witness
-from draftcell.replication.holders import holders
+from draftcell.replication.holders import added, holders
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import behind_s
 
@@ -245,7 +245,8 @@ def _take_over(poll: Poll, record: Record) -> Claim | str:
         reason = f"{record.primary.name} is lost, and {witnesses[0]} confirms it"
         absent = tuple(member.name for member in listed if member not in poll.answers)
     candidates = tuple(dict.fromkeys([*record.candidates, *poll.candidates]))
-    return _claim(poll, replace(record, standbys=listed, candidates=candidates), reason, absent)
+    taken = replace(record, standbys=listed, candidates=candidates, added=added(record, candidates))
+    return _claim(poll, taken, reason, absent)
 
 
 def _witnesses(poll: Poll, record: Record) -> list[str]:

@@ -127,7 +127,7 @@ class Doubt:
         table, copy = self._table, copy if copy and copy.head.phone == phone else None
         if not self.missing or (copy and lines.line_of(table.cleared.get(name, 0)) == table.line):
             return True
-        named = (wait for wait in self._waits_of(phone, name) if wait.position)
+        named = (wait for wait in self.waits_of(phone, name) if wait.position)
         return not self.left_s and all(copy and copy.begins_with(wait.position, wait.text_hash) for wait in named)
 
     def whole(self, session: Session) -> bool:
@@ -141,15 +141,12 @@ class Doubt:
         return matches and request.vouch == self._name
 
     def owes_admission(self, phone: str, request: Resume) -> bool:
-        """Whether a resume of a session that has no copy here must go on waiting, although it names no text.
-
-        A phone sends one only for a reply that this cell admitted. With another cell's name it may be a repeated ask.
-        """
-        if not self.missing or request.position or request.trial or request.from_cell not in (None, self._context.cell):
+        """Whether a resume of a session that has no copy here must go on waiting, although it names no text."""
+        if not self.missing or request.position or request.trial or not request.owed(self._context.cell):
             return False
-        return bool(self._waits_of(phone, request.session))
+        return bool(self.waits_of(phone, request.session))
 
-    def _waits_of(self, phone: str, name: bytes) -> list[Wait]:
+    def waits_of(self, phone: str, name: bytes) -> list[Wait]:
         saved = {wait: second for wait, second in self._table.waits.items() if wait.session == name}
         return [wait for wait in waits.standing(saved) if wait.owner == owner(phone)]
 
@@ -267,9 +264,12 @@ class Doubt:
         self.void_waits()
 
     def void_waits(self) -> None:
+        """Those of a doubt that has ended. They go on standing while `outsiders` may have their text."""
+        if not self._primary.outsiders.unheard():
+            self.void(list(waits.standing(self._table.waits)))
+
+    def void(self, standing: list[Wait]) -> None:
         """A cell with no doubt gives a final error for text that it lacks, so no old disk may bring that back."""
-        table, void = self._table, {}
-        for wait, second in waits.standing({} if self.missing else table.waits).items():
-            if not self._matched(wait):
-                void[replace(wait, void=True)] = second
-        table.meet_waits(void)
+        table = self._table
+        unmet = (wait for wait in standing if not (self.missing or self._matched(wait)))
+        table.meet_waits({replace(wait, void=True): table.waits[wait] for wait in unmet})

@@ -10,6 +10,7 @@ from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of, on_site
 from draftcell.replication.context import Context
 from draftcell.replication.enquiry import Enquiry, latecomers
+from draftcell.replication.holders import accounted_for
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import line_of
 
@@ -159,13 +160,14 @@ class Election:
     def _offer(self, stored: Record | None, now: float) -> None:
         """A record that drops this server with no recovery or restore does so because its copy has expired."""
         context, before = self._context, self._named_in
-        if stored and context.me.name in (*stored.holders, *stored.all_candidates):
+        if stored and context.me.name in accounted_for(stored):
             self._named_in = stored
             return
         expired = stored and before and stored.dated == before.dated and stored.newer_than(before)
         if context.copy.table and not expired and now >= self._offer_at:
             self._offer_at = now + ABSENT_S
-            for name in context.candidates * (context.me.name not in context.candidates):
+            unknown = context.me.name not in context.candidates or (stored and context.me.name in stored.added)
+            for name in (name for name in context.candidates if unknown and name != context.me.name):
                 context.send(name, PreVote(context.cell, 0, offers=True))
 
     def _ask(self, now: float) -> None:

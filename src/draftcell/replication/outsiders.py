@@ -1,7 +1,7 @@
 """The servers that no record names, but which may hold text that a phone was shown.
 
 If the store and every candidate were restored, a recovery can have forgotten a server that held the cell meanwhile.
-No disk in reach shows that. The only sign is a phone that resumes text which the cell lacks. So that phone alone waits,
+No disk in reach shows that. The only sign is a phone that resumes what the cell lacks. So that phone alone waits,
 until every other server has said that it has no copy, or has offered it and been merged (`holders`).
 Once the line has been served for the whole retention, any such text has expired, unless its phone is waiting.
 """
@@ -9,12 +9,14 @@ Once the line has been served for the whole retention, any such text has expired
 from math import inf
 from typing import TYPE_CHECKING
 
-from draftcell.protocol.peer import PreVote, Witness
+from draftcell.protocol.peer import PreVote, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
+from draftcell.replication.holders import accounted_for
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions.lines import second_of
 from draftcell.sessions.session import Session
+from draftcell.sessions.waits import gone_before
 
 if TYPE_CHECKING:
     from draftcell.replication.primary import Primary
@@ -25,10 +27,9 @@ ASKED_AT_ONCE = 8  # since each costs a handshake
 class Outsiders:
     """Owns which of them one primary has heard. None is asked until a phone needs that."""
 
-    def __init__(self, context: Context, primary: "Primary", given_up: frozenset[str]) -> None:
+    def __init__(self, context: Context, primary: "Primary") -> None:
         self._context = context
         self._primary = primary
-        self._settled = {context.me.name, *given_up}
         self._asked_at: dict[str, float] = {}
         self._waiting: set[bytes] = set()  # sessions
         self._first_asked_at: dict[str, float] = {}
@@ -39,46 +40,51 @@ class Outsiders:
         now = self._context.clock.time()
         if now > max(self._asked_at.values(), default=-inf) + AUDIT_S:
             return []
-        return [name for name in self._unheard() if now > self._first_asked_at.get(name, inf) + GIVE_UP_S]
+        return [name for name in self.unheard() if now > self._first_asked_at.get(name, inf) + GIVE_UP_S]
 
     def give_up(self, names: frozenset[str]) -> None:
-        self._settled |= names
+        self._primary.former.heard |= names
 
     def hold_up(self, phone: str, resume: Resume, copy: Session | None) -> bool:
         """True if they may have text of that resume which the copy lacks. Its wait then keeps such text."""
         primary, now = self._primary, self._context.clock.time()
-        if not resume.position or (copy and (copy.left or resume.position <= len(copy.tokens))):
+        if copy and (copy.left or resume.position <= len(copy.tokens)):
             return False
-        self._waiting &= {wait.session for wait in primary.table.waits}
-        expired = second_of(primary.table.clock) > primary.retention_s and resume.session not in self._waiting
-        if expired or not self._unheard():
+        saved = [wait for wait in primary.doubt.waits_of(phone, resume.session) if wait.position == resume.position]
+        if not (resume.owed(self._context.cell) and self._in_time(saved) and self.unheard()):
+            primary.doubt.void(saved)
             return False
         self._ask()
-        self._waiting.add(resume.session)
         primary.doubt.hold(phone, resume, now)
         return True
+
+    def _in_time(self, saved: list[Wait]) -> bool:
+        """Whether the request came before this line had expired anything, now or when it began to wait."""
+        table = self._primary.table
+        young = second_of(table.clock) <= self._primary.retention_s
+        return young or any(not gone_before(table.waits, wait).get(table.line) for wait in saved)
 
     def witnessed(self, name: str, witness: Witness) -> bool:
         """True if that answers a question from here."""
         if witness.poll or name not in self._asked_at or name in self._named():
             return False
         if not witness.holds:
-            self._settled.add(name)
+            self._primary.former.heard.add(name)
             self._ask()
         return True
 
-    def _named(self) -> set[str]:
-        """A census has merged each of these, or the cell is in doubt of it."""
-        record = self._primary.membership.record
-        return {*record.holders, *record.all_candidates, *self._primary.doubt.missing, *self._context.candidates}
-
-    def _unheard(self) -> list[str]:
-        known = self._settled | self._named()
+    def unheard(self) -> list[str]:
+        known = self._primary.former.heard | self._named()
         return [name for name in self._context.servers() if name not in known]
+
+    def _named(self) -> set[str]:
+        context, record = self._context, self._primary.membership.record
+        founders = () if record.candidates else context.candidates
+        return {context.me.name, *accounted_for(record), *self._primary.doubt.missing, *founders}
 
     def _ask(self) -> None:
         context, now = self._context, self._context.clock.time()
-        for name in self._unheard()[:ASKED_AT_ONCE]:
+        for name in self.unheard()[:ASKED_AT_ONCE]:
             if now >= self._asked_at.get(name, -inf) + ANSWER_S:
                 self._asked_at[name] = now
                 self._first_asked_at.setdefault(name, now)

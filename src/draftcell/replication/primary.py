@@ -74,12 +74,12 @@ class Primary:
         self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
         self.census = Census(context, claim, lambda: self.membership.binding)
-        self.former = Former(context, record)
+        self.former = Former(context, record, claim.without)
         self.fresh_at = -inf  # when the newest released write was sent
         self.round_trip_s = 0.0  # to the farthest standby that is keeping up
         self.ageing = Ageing(context, self)
         self.doubt = Doubt(context, self, record)
-        self.outsiders = Outsiders(context, self, claim.without)
+        self.outsiders = Outsiders(context, self)
         self.notice = NoticeRank(self.table, self.membership, self.doubt)
         self.site = Site(context, self)
         self.stand_in = StandIn(context, self)

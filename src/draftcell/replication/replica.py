@@ -160,7 +160,7 @@ class Replica:
             unneeded_s = election.unneeded_s(sender, theirs, now)
             if unneeded_s is None or not len(copy.table):
                 return
-            awaited = any(wait.position and copy.table.get(wait.session) for wait in standing(theirs.waits))
+            awaited = any(copy.table.get(wait.session) for wait in standing(theirs.waits))
             if not awaited and copy.outlived(theirs, unneeded_s):
                 role.discard()
             else:

@@ -131,6 +131,7 @@ class Migrations:
         migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
         fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
         fetch.vouch, fetch.trial = resume.vouch_there, resume.trial
+        fetch.owed = resume.owed(self.cell) and not migration.anew
         fetch.detour, fetch.behind, fetch.after, fetch.untaken = (
             connection.move_overdue,
             migration.behind,
