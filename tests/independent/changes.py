@@ -104,13 +104,18 @@ class Changes(Operations):
             self.record("must_wait", cells=[0])
             await self.wait(4, 5)
             self.expect("exit_code", "status of a dark cell", (await self.fleet.command("status"))[0], 1)
+            home, disk = servers
+            code, output = await self.fleet.command("recover", "--without", home.name, disk.name)
+            self.expect("exit_code", f"recover without both ({output})", code, 2)
             self.record("must_wait", cells=[])
-            code, output = await self.fleet.command("recover", "--without", *(server.name for server in servers))
+            shutil.rmtree(disk.data)
+            disk.start()
+            await self.wait(4, 5)
+            code, output = await self.fleet.command("recover", "--without", home.name)
             self.expect("exit_code", f"recover ({output})", code, 0)
         await self.past_any_excuse()
-        for server in servers:
-            shutil.rmtree(server.data)
-            server.start()
+        shutil.rmtree(home.data)
+        home.start()
         await self.past_any_excuse()
 
     async def operate(self, *words, codes=(0,)):

@@ -201,23 +201,23 @@ def test_the_home_restarts_after_a_recovery_elsewhere_while_its_disk_is_drained(
     assert len(flowing(sim, 0.9)) == 2
 
 
-def test_a_site_that_loses_both_machines_waits_until_an_operator_declares_them_off():
+def test_a_site_that_loses_both_machines_waits_until_one_is_replaced():
     sim = sited()
-    repair = sim.faults.inject_into("power_loss", [sim.machines[name] for name in SITE])
+    start_home, start_disk = (sim.faults.inject("wipe", sim.machines[name]) for name in SITE)
+    sim.watch.give_up()
     sim.run_for(4)
-    assert not flowing(sim) and f"`draftcell recover --without {HOME} {DISK}`" in sim.describe()
+    assert not flowing(sim) and "so one must start" in sim.describe()
     sim.faults.go_on_without(HOME)
     sim.run_for(3)
     assert not flowing(sim) and sim.record(0).primary.name == HOME
-    sim.watch.give_up()
-    sim.faults.go_on_without(*SITE)
+    start_disk()
     sim.run_for(3)
-    assert len(flowing(sim)) == 6 and sim.record(0).site == sim.record(0).unmerged == ()
-    for name in SITE:
-        sim.machines[name].folder.contents = {}
-    repair()
+    assert len(flowing(sim)) == 6
+    sim.faults.go_on_without(HOME)
+    sim.run_for(3)
+    assert len(flowing(sim)) == 6 and (sim.record(0).site, sim.record(0).unmerged) == (SITE, ())
+    start_home()
     sim.settle()
-    assert sim.record(0).site == SITE
 
 
 def test_a_reload_takes_the_disk_away_and_gives_it_back():
@@ -392,8 +392,10 @@ def a_site_that_was_declared_off_starts_again_with_empty_folders():
     sim, records = history.sim, dict(history.sim.store.values)
     history.stop(*SITE)
     sim.run_for(2)
-    sim.faults.go_on_without(*SITE)
-    history.served()
+    with pytest.MonkeyPatch.context() as earlier:
+        earlier.setattr(claims.Poll, "site", ())  # 0.5.0 let an operator give up both
+        sim.faults.go_on_without(*SITE)
+        history.served()
     history.apart(*SITE)
     for name in SITE:
         sim.machines[name].folder.contents = {}

@@ -1,5 +1,7 @@
 """Restores that leave two servers, or two texts, with an equal claim."""
 
+from copy import copy
+
 import pytest
 from planted import BUGS, planted
 from sim.test_forgotten_epoch import set_dates
@@ -38,18 +40,32 @@ def role(sim, name):
     return sim.machines[name].node.cells[0].replica.role
 
 
-@UNSEEN
-def test_a_site_that_was_given_up_does_not_serve_from_its_folders():
+def test_no_operator_can_give_up_a_site_that_could_serve_from_its_folders():
     sim = sited()
     cut(sim)
     starts = [sim.faults.inject("kill", sim.machines[name]) for name in SITE]
     sim.run_for(3)
-    sim.watch.give_up()
     sim.faults.go_on_without(*SITE)
-    sim.run_until(sim.serving, 5, "the others to serve")
+    sim.run_for(5)
     for start in starts:
         start()
     sim.run_for(5)
+    assert leaders(sim) == [SITE[0]]
+
+
+@pytest.mark.parametrize("stores", [1, pytest.param(2, marks=UNSEEN)])
+def test_only_one_side_of_a_cut_serves_although_each_reaches_a_store(stores):
+    """With two, the primary and a spare are led to a copy of the store, and are cut off as they first write to it."""
+    sim, side = running(2, servers=5), ("s0", "s4")
+    theirs, swaps = copy(sim.store) if stores == 2 else sim.store, sim.store.puts[0]
+    theirs.values, theirs.puts, theirs.on_change = dict(theirs.values), theirs.puts.copy(), lambda *change: None
+    sim.watch._short = lambda *_: ""  # it goes by one store's record
+    for name in side:
+        sim.machines[name].node.records._store._store = theirs
+        theirs.sever(name)()
+    sim.run_until(lambda: theirs.puts[0] > swaps, 8, "a swap", step_s=0.0001)
+    sim.faults.cut([(a, b) for a in sim.machines for b in sim.machines if (a in side) != (b in side)])
+    sim.run_for(8)
     assert len(leaders(sim)) == 1
 
 

@@ -17,6 +17,7 @@ from draftcell.cli.options import (
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
+from draftcell.replication.claims import NEEDS_SITE
 from draftcell.settings import CellSettings, Fleet
 
 LOOK_EVERY_S = 0.2
@@ -89,10 +90,10 @@ async def _give_up(admin: AdminClient, fleet: Fleet, cells: list[CellSettings], 
     """Make sure that those servers do not answer, and say what going on without them costs."""
     if up := alive(await admin.statuses(server for server in fleet.servers if server.name in gone)):
         raise UserError(f"--without: {up[0]} is running, so it is not gone")
+    if sites := [cell.site for cell in cells if cell.site and set(cell.site) <= set(gone)]:
+        raise UserError(f"--without: {NEEDS_SITE.format(*sites[0])}")
     if gone:
         print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")
-    for site in sorted({cell.site for cell in cells if cell.site and set(cell.site) <= set(gone)}):
-        print(f"Empty the data folders of {' and '.join(site)} before they start again, or they may serve alone.")
 
 
 def _waiting(fleet: Fleet, up: Iterable[ServerStatus], gone: list[str]) -> set[int]:

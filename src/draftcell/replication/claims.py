@@ -27,6 +27,7 @@ from draftcell.sessions.lines import behind_s
 EPOCH_LEAP = 1000  # past any epoch that servers which are left out may have reached
 MANY = 5  # servers
 WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
+NEEDS_SITE = "{} and {} could serve by themselves, so one must start, on a new machine with an empty folder if need be"
 
 
 @dataclass(frozen=True)
@@ -123,9 +124,8 @@ class Poll:
 
     @property
     def site(self) -> tuple[str, ...]:
-        """For a founding or a recovery. There is none once an operator has declared both of its machines off."""
-        site = (self.record and self.record.site) or self.cell_site
-        return () if (self.gone or frozenset()).issuperset(site) else site
+        """For a founding or a recovery. No operator can give up both machines, since nothing would stop them."""
+        return (self.record and self.record.site) or self.cell_site
 
     @property
     def site_out(self) -> bool:
@@ -198,7 +198,7 @@ def decide(poll: Poll) -> Claim | str:
 
 
 def on_site(poll: Poll) -> Claim | None:
-    """For the home, if it and its disk hear no primary. Emptied folders, as after both were given up, begin nothing."""
+    """For the home, if it and its disk hear no primary. Emptied folders, as on new machines, begin nothing."""
     record, site = poll.record, poll.cell_site
     there = {member: witness for member, witness in poll.answers.items() if member.name in site}
     if record is None or record.site != site or site[:1] != (poll.me.name,) or len(there) < 2:
@@ -292,6 +292,8 @@ def _outranked(poll: Poll, record: Record) -> str:
 def _recover(poll: Poll, record: Record) -> Claim | str:
     if poll.request is None and (led := [member for member, witness in poll.answers.items() if not witness.lost]):
         return "" if poll.me in led else f"{led[0].name} still leads, or hears a primary"
+    if len(poll.silent(list(poll.site))) == 2:
+        return NEEDS_SITE.format(*poll.site)
     if poll.short:
         restarted = poll.me not in record.members or record.quorum or poll.emptied
         why = "a restarted disk may be old" if restarted else "the record store may have been restored"
