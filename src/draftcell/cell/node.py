@@ -249,14 +249,11 @@ class Node:
                 role.discard()
 
     def recover(self, cell_id: int, without: Iterable[str] = ()) -> None:
-        """Let a cell rebuild a lost record, and go on without these servers and any that have left the fleet file."""
+        """Let a cell rebuild a lost record, and go on without these servers. One that its file lacks may be new."""
         cell = self.cells.get(cell_id)
         if cell is None:
             raise UserError(f"{self.me.name} does not hold cell {cell_id}")
-        records = filter(None, (cell.replica.record, cell.context.stored.record))
-        named = (name for record in records for name in (*record.holders, *record.site))
-        removed = [name for name in named if not self.resources.fleet.server(name)]
-        cell.replica.recover(frozenset([*without, *removed]) - {self.me.name}, self._probes.records_failure)
+        cell.replica.recover(frozenset(without) - {self.me.name}, self._probes.records_failure)
 
     def concerns(self) -> list[Concern]:
         """All that is wrong, worst first."""

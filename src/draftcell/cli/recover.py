@@ -3,7 +3,6 @@
 import asyncio
 import sys
 import time
-from collections.abc import Iterable
 
 from draftcell.admin.client import AdminClient, alive, answering
 from draftcell.admin.overview import overview
@@ -16,7 +15,6 @@ from draftcell.cli.options import (
 )
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.protocol.admin import ServerStatus
 from draftcell.replication.claims import NEEDS_SITE
 from draftcell.settings import CellSettings, Fleet
 
@@ -66,7 +64,10 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
             answers = await admin.statuses(server for server in fleet.servers if server.name in names)
             up = answering(answers)
             silent_before, silent = silent, answers.keys() - up.keys()
-            waiting = _waiting(fleet, up.values(), gone)
+            reports = [report for status in up.values() for report in status.cells]
+            removed = (name for each in reports for name in each.awaited if fleet.server(name) is None)
+            gone = list(dict.fromkeys([*gone, *removed]))
+            waiting = {each.cell for each in reports if set(each.awaited).intersection(gone)}
             for view in (view for view in overview(fleet, answers).cells if view.cell in holders):
                 down = ", ".join(name for name in holders[view.cell] if name in silent & silent_before)
                 if view.serving and view.cell not in waiting:
@@ -94,9 +95,3 @@ async def _give_up(admin: AdminClient, fleet: Fleet, cells: list[CellSettings], 
         raise UserError(f"--without: {NEEDS_SITE.format(*sites[0])}")
     if gone:
         print(f"Going on without {', '.join(gone)}. Any token that no other server holds is lost.")
-
-
-def _waiting(fleet: Fleet, up: Iterable[ServerStatus], gone: list[str]) -> set[int]:
-    """The cells that wait for a server that is given up."""
-    reports = (report for status in up for report in status.cells)
-    return {each.cell for each in reports if any(name in gone or fleet.server(name) is None for name in each.awaited)}
