@@ -31,18 +31,16 @@ from draftcell.gateway.pool import PROBE_S, SEAT_WITHIN_S, Pool
 from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory, SealedError
-from draftcell.gateway.stations import Model, Stations
+from draftcell.gateway.stations import NO_MODEL, Model, Stations
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text
 from draftcell.net.callers import callers
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
 from draftcell.protocol.requests import TOO_LONG, objection
-from draftcell.protocol.wording import Wording, checksum
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
 WRITINGS = 3  # of one request, since the cell's model may change again meanwhile
-NO_MODEL = Wording(name=checksum(""))
 COMPLETION_TOKENS = 256
 RESPONSE_TOKENS = 1024  # the Agents SDK sets no limit, and raises if a response reaches one
 NO_STAFF = "service_tier cannot be priority, since this gateway has neither --staff-phones nor --staff-token-file"
@@ -291,8 +289,9 @@ class Gateway:
                 body, names = body.chat(history), CHAT_NAMES
             body.begin_with(shared or Shared())
             request = body.request(text, self._max_tokens or usual)
-            circle = Circle(self._access.circle(http, body.cache_salt), body.common_chars(text, request))
-            request = replace(request, circle=circle)
+            # A session's id covers this secret, so no request finds the reply that another model gave to it.
+            secret = self._access.circle(http, repr((body.cache_salt, model.wording)))
+            request = replace(request, circle=Circle(secret, body.common_chars(text, request)))
             if reason := objection(request):
                 raise from_objection(reason, body.grammar_field())
             prompt_tokens = text.count(request.text)
@@ -327,8 +326,8 @@ class Gateway:
                 yield data
             call.outcome = OK
 
-        new = body.draws_seed()
-        with client.ask(request, new=new, seat_within_s=SEAT_WITHIN_S, wording=model.wording) as call.reply:
+        new, wording = body.draws_seed(), self._stations.wording_of(model) if self._stations else model.wording
+        with client.ask(request, new=new, seat_within_s=SEAT_WITHIN_S, wording=wording) as call.reply:
             # The status is held back until here, so that a refusal is one that the caller's library retries.
             try:
                 await call.reply.admission()

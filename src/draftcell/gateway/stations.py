@@ -7,7 +7,9 @@ from typing import NamedTuple
 
 from draftcell.client import OtherModelError
 from draftcell.models.text import Text
-from draftcell.protocol.wording import Wording
+from draftcell.protocol.wording import Wording, checksum
+
+NO_MODEL = Wording(name=checksum(""))
 
 
 class Model(NamedTuple):
@@ -43,10 +45,16 @@ class Stations:
         if self.cell == old:
             self.cell = new
 
+    def wording_of(self, model: Model) -> Wording:
+        """To ask with. A model that is known only by its template fits none, so that the cell says which it is."""
+        return NO_MODEL if self.load and not model.wording.name else model.wording
+
     async def follow(self, other: OtherModelError) -> Model:
         """Take the model that the cell now gives. Requests share one load, which outlasts a caller who hangs up."""
         wording, cell = other.wording, self.cell
         self.known.setdefault(self.model.wording, self.model)
+        if wording.template == self.model.wording.template and not any(each.name for each in self.known):
+            self.known[wording] = self.model._replace(wording=wording)
         if wording not in self.known:
             if self.load is None:
                 raise other

@@ -1,0 +1,50 @@
+"""A reply is labelled by the model that made it, and judged by the limits of the model that the cell gives now."""
+
+import aiohttp
+from client.stub_cell import in_loop
+from gateway.test_gateway import CHAT, serving
+
+from draftcell.gateway.stations import Model, Stations
+from draftcell.models.standin.words import Words
+from draftcell.protocol.phone import OTHER_MODEL, Ask, OtherModel, session_id
+from draftcell.protocol.wording import Wording
+
+ANY = CHAT | {"model": "any"}
+
+
+class Giving:
+    """As a stub cell's `answer`, it turns down what was written for another model."""
+
+    def __init__(self, cell, wording):
+        self.cell, self.wording = cell, wording
+
+    def __bool__(self):
+        return not self.wording.fits([each for each in self.cell.heard if isinstance(each, Ask)][-1].wording)
+
+    def __call__(self, ticket):
+        return OtherModel(ticket, OTHER_MODEL, "", self.wording, [])
+
+
+@in_loop
+async def test_a_seeded_request_is_one_session_for_each_model():
+    models = {0: Model("usual", Words(), None, Wording(1, 1)), 1: Model("pilot", Words(), None, Wording(1, 2))}
+    stations = Stations({}, 0, models=models)
+    async with serving(stations=stations) as (cell, sdk), aiohttp.ClientSession() as http:
+        stations.servers = dict.fromkeys(models, cell.urls)
+        for number in 0, 1, 0:
+            await http.put(str(sdk.base_url).replace("v1/", "station"), json={"cell": number})
+            await sdk.chat.completions.create(**ANY, seed=42)
+        usual, pilots, again = (session_id("phone 0", request) for request in cell.requests)
+        assert usual == again != pilots
+
+
+@in_loop
+async def test_a_name_that_was_given_by_hand_is_only_the_first_models():
+    async def load(other):
+        return Model("newer", Words(), None, other.wording)
+
+    stations = Stations({}, 0, models={0: Model("by hand", Words(), None, Wording(1))}, load=load)
+    async with serving(stations=stations) as (cell, sdk):
+        for name, label in (3, "by hand"), (2, "newer"), (3, "by hand"):
+            cell.answer = Giving(cell, Wording(1, name))
+            assert (await sdk.chat.completions.create(**ANY)).model == label
