@@ -422,3 +422,16 @@ def test_no_time_counts_while_a_later_edition_may_have_put_the_cell_back():
             machine.node.editions.on_news()
         sim.run_for(20)
         assert len(holders(sim)) == kept
+
+
+def test_a_rider_who_moved_waits_for_a_removed_cell_by_seconds_of_service():
+    sim = running(1, 1, retention_s=15)
+    (probe := Probe(sim)).ask(LONG)
+    sim.run_for(1)
+    sim.reload(without_the_cell(sim.fleet))
+    probe = Probe(sim, cell=1)
+    for _ in range(3):
+        probe.resume(LONG, 1, from_cell=0)
+        sim.run_for(2)
+        sim.faults.inject("clock_jump", sim.primary(1))
+    assert probe.all(wire.Wait) and not probe.all(wire.Error)

@@ -191,7 +191,7 @@ class PhoneConnection:
     heard_at: float = 0.0
     pinged_at: float = -inf
     probe_at: float = 0.0
-    origin_missed_at: float = inf  # since when the cell that it moved from has not been in the fleet file
+    origin_missed: int | None = None  # the stamp since which the fleet file has lacked the cell that it moved from
     move_overdue: bool = False  # that cell has once failed to answer in time
     _told_bytes_s: int = 0
     _paid_at: float = -inf  # when its messages so far will be within the allowed rate; the first may be old by now

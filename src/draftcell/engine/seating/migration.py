@@ -120,8 +120,8 @@ class Migrations:
         )
         self.cancel(connection)
         if not holders:
-            connection.origin_missed_at = min(connection.origin_missed_at, now)
-            if now > connection.origin_missed_at + context.copy.retention_s:
+            connection.origin_missed = connection.origin_missed or context.copy.table.clock
+            if context.copy.table.age_s(connection.origin_missed) > context.copy.retention_s:
                 return False
         migration.cell, migration.after, migration.number = cell, after, next(self._numbers)
         migration.asked = context.copy.births.now()
@@ -181,7 +181,7 @@ class Migrations:
         if fetched.age_s is not None:
             self._context.copy.births.hear({fetched.session: fetched.age_s}, migration.asked)
         if not fetched.left:
-            migration.connection.origin_missed_at = inf
+            migration.connection.origin_missed = None
         return migration
 
     def guesses(self, resume: Resume, piece: Piece) -> bool:
