@@ -1,6 +1,6 @@
 # Text can outlast its retention although some disks saw the time pass
 
-State: partly fixed; the first case is
+State: impossible
 
 Found by: the simulator's random faults, and the model of saved state
 
@@ -38,9 +38,15 @@ The simulator's judge had two excuses for this, and now has neither. With the fi
 Such a meeting adds a line to the cell, which is [remembered for good](what-only-grows.md), as a recovery's is. No format changed.
 If the disk that knows a line's full clock returns only after the two copies have met, the seconds that it alone saw are not counted.
 
-## What is left
+## Why no fix is possible
 
-For the second, the two sleepers receive just what they would in a stopped cell whose other servers are down, and must then serve. The third could be mended only by ageing one folder by another's clock, which loses text.
+For the second, take two histories. In one, a cell's servers sleep for 20 minutes, and it is out of the fleet file for 16 of them. In the other it is out for one, or not at all. Any server that stayed awake is down or cut off as they wake, and so is the store.
+The sleepers have the same memory and disks in both, and receive the same messages. In the second they must resume every reply within 5 s, so they do in the first. A wait for the others, or for the store, would stop that cell too.
+If all of them slept, as in the test, even the store has only the same two editions, and nothing but dates says how far apart those were.
+
+Once they have served, a note that comes later cannot be applied, since it would take the replies of that time.
+
+For the third, 0.4.0 saved an erasure as a second of one clock. A folder on unrelated lines has the same bytes whether its session began before that or after. Deleting it loses a saved reply in the second history, and no wait brings the order.
 
 ## The tests
 

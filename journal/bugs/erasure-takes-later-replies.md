@@ -1,6 +1,6 @@
 # An erasure deleted replies that were asked for after it
 
-State: partly fixed; the erasure still wins where nothing shows the order
+State: impossible
 
 Found by: the check of the promises, and a tester of the known limits at 8abbf692
 
@@ -16,7 +16,7 @@ An erasure has no time, so it took every session that had not heard of it.
 ## The fix
 
 - The command grants an etcd lease that is named after the erasure and holds no key. What has run off it is the erasure's age, at least. A server reads that with each new erasure, and passes it on with it.
-- A primary notes when it opened each session (`engine/seating/births.py`). If that was after all of the rider's new erasures, the session names them, and is sent whole to the standbys.
+- A primary notes when it opened each session (`sessions/births.py`). If that was after all of the rider's new erasures, the session names them, and is sent whole to the standbys.
 - Ages are cut by a second, and by a tenth at each server, for clocks that run at different rates. A session is as old as the steady clock or the date says, whichever is more, and as old as any session that it quotes.
 - The command sends the age with each call, by its own clock or the lease. A hub's workers pass it to each other.
 - The command refuses, before it records anything, if a server of 0.4.0 answers.
@@ -32,13 +32,28 @@ Comparing two machines' dates would have been simpler, but a wrong one would the
 A lease for 30 days for each erasure, and one more call to etcd by each server that learns of it there. The command first waits up to 2 s for silent servers.
 A standby drops its copy as it hears of the erasure, so a spared reply is on one disk until the next write.
 
-## What is left
+## Failovers, restarts and moves
 
-The erasure wins if the session's primary has changed or restarted, or the rider has moved. It also wins if the server first hears of it with no age: from SQLite, or from an etcd that has lost the lease or begun it again.
+At first only the process that had opened a session could spare it, and only in that term. Now each copy can (`sessions/births.py`).
+
+- A server that cannot read the store asks its cell's primary, or its standbys, for their sessions' ages twice a second (`cell/erasures/ages.py`). A move brings the age in `Fetched`.
+- The asker counts an age back from when it asked, so an answer that lay in a socket makes nothing younger.
+- A standby drops the session like any other, and saves it again with the erasure named. I had thought that this needed a new rank. It does not, since no copy without the name survives to meet it.
+
+That costs up to eight small messages a second between a primary and each standby while the store is down, and none otherwise. Putting ages in each write was not built, since every healthy cell would pay for it.
+
+## Why no fix is possible
+
+The erasure still wins where no running process knows both ages.
+
+- **Every process that knew the session's age has ended.** That is a power cut, or the primary's death before a standby has found the store gone and asked. A reply before the erasure and a long outage then leave the same bytes as a reply after it and a short one.
+- **The erasure has no age,** since it came from SQLite, or etcd has lost its lease or begun it again. An erasure of a minute ago then reads as one of a second ago.
+
+Only dates tell those histories apart, or a phone's word for how long it waited. A wrong one would keep erased text, which cannot be undone, whereas the rider can ask again.
+No wait brings the missing age. Refusing new replies while the store is out of reach would do, and breaks the promise to ride that out.
+
+A copy that has been handed to another cell is never spared, so a rider whose move is under way at that moment must ask again too.
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 
-After a power cut, a reply before the erasure and a long outage leave the same bytes as a reply after it and a short one. Only dates tell them apart, or a running phone's word for how long it waited.
-Neither is trusted, since a wrong one would keep erased text.
-A failover or a move could be mended, and there was no time to build that. A standby hears of the erasure before it can claim the cell, so it would have to spare its own copy, which today takes a primary's new rank.
-It would also need a bound on each session's age that a write which lay in its socket cannot shorten. The test of a restarted primary is expected to fail.
+The test of a power cut is expected to fail.

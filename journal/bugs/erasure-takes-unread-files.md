@@ -1,6 +1,6 @@
 # Any erasure deleted the files that a disk could not read
 
-State: fixed
+State: impossible
 
 Found by: a tester of [the fix for read errors](passing-read-error-destroyed-text.md), at 1a37dce4
 
@@ -23,6 +23,13 @@ Making the sweep itself wait was the first idea, and would have held up the fold
 
 An erased rider's text may stay in such a file for up to `retention_s`, unserved, and `erase` fails for as long. An operator who would rather lose the file can delete it.
 
+## Why no fix is possible
+
+That cost is what is left. Take two folders of format 3 whose log cannot be read. In one it has only the erased rider's text. In the other it has the last copy of another rider's reply, and reads will work again in ten minutes.
+Names, sizes and errors are the same. To delete or overwrite any of it within the minute loses a saved token in the second, and to leave it keeps erased text in the first. So the server waits, serves none of it, and makes `erase` fail.
+
+A format with a key for each rider could destroy the key alone. It would not help the folders that exist, and the file of keys would meet the same choice.
+
 ## The tests
 
-`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py`, and `tests/ops/test_erase_spares.py`.
+`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py`, and `tests/ops/test_erase_spares.py`. The test after the first is expected to fail.

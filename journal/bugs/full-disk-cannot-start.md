@@ -1,6 +1,6 @@
 # A server with a full disk could not start, and blocked every recovery
 
-State: partly fixed
+State: fixed
 
 Found by: the third tester of the operator's tools
 
@@ -50,10 +50,18 @@ The server still refuses to start, and keeps its files, if they are of format 1,
 It also refuses if they are corrupt. To start empty was built, and worked on real servers. It was dropped because a start with room [takes back every sound session](one-bad-byte-costs-a-folder.md), and those may be the last copy.
 An empty answer would let a recovery go on without them, so the cell waits for room or for `recover --without`. A true fix would read the sound sessions in place. `test_the_sound_sessions_of_a_corrupt_folder_are_given` in `tests/storage/test_full_disk.py` was expected to fail.
 
-## What is left
+## Since 0.5.0
 
 Since the folder [left SQLite](../frames.md), a start writes nothing. So a full disk no longer stops one whose folder is damaged or has lost its stamp, and the server goes on without a restart once there is room.
 On a full tmpfs, a folder with a bad bit and no index gave 299 of its 300 sessions. The tests are now in `tests/disk/test_full_disk.py`, and none is expected to fail.
 
-The first start after an upgrade still needs room, to convert the folder. It says so and loses nothing, and its cells go on without it as they do without a dead server.
-A fix would convert the folder in memory, which has not been tried, for a case that the upgrade's steps already rule out. `test_an_old_folder_on_a_full_disk_gives_its_sessions` in `tests/disk/test_steps.py` is expected to fail.
+## A folder that needs converting
+
+The first start after an upgrade still needed room. A server that lacks it now copies the folder to `/dev/shm`, converts it there, and treats that as a full disk (`disk/in_memory.py`).
+So it gives its sessions and confirms nothing. The folder itself is not touched, and the server restarts once it has room for the old files' size and 2 MiB more.
+
+I first marked the copy with a file. Anything that cleaned `/dev/shm` would then have made it a disk with room, whose writes count as saved. Its path marks it now.
+
+That costs memory of about twice the folder's size, and without it the start is refused as before. A killed server leaves the copy until its next start, or the machine's.
+
+`test_an_old_folder_on_a_full_disk_gives_its_sessions_and_is_converted_once_there_is_room` in `tests/released/test_upgrade.py` runs both formats, with and without workers.

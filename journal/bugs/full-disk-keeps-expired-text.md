@@ -1,6 +1,6 @@
 # A full disk keeps expired text
 
-State: partly fixed; the text now stays until the last session of that copy expires
+State: partly fixed
 
 Found by: the author of [the start on a full disk](full-disk-cannot-start.md)
 
@@ -21,18 +21,23 @@ If the write that says so finds no room, the server deletes the cell's logs and 
 
 If that server stops before it has room, it has also lost that cell's epoch and marks, and its next start reports a missing log. Nothing changes while writes succeed.
 
+## Each span as it expires
+
+That left a copy's earlier sessions until its last had expired. Deleting a file needs no room, even on a file system that copies on write, so:
+
+- A full disk deletes each segment whose sessions have all expired, ahead of its manifest (`drop_expired` in `disk/cell_files.py`). One stays if a waiting write has used a session of it again.
+- A log is replaced once a span from a line's start, and not only once marks rise. So its sessions expire within about a span of each other.
+- A standby whose disk has stalled takes no writes, and so heard of no marks while the store was down and it could not be unlisted. It now asks its primary for them every 5 s.
+
+A tester had seen a running standby keep its copy for five retentions, and I had blamed a stream that never ended. In the simulator the stream does end, and the copy stayed only with the store down. The question is asked in either case.
+
+A start before there is room reports the deleted segment as missing, and that copy is not whole. Its live sessions are all there.
+
 ## What is left
 
-Until the copy's last session expires, its earlier ones stay too, which is up to one more retention. Neither of these was built:
-
-- Zero single frames first. A start could not tell that from damage, so the copy's live sessions would no longer count as whole. A file system that copies on write needs room even for that.
-- Keep a spare file, and free it for the manifest. Whatever filled the disk may take that room first.
+- A disk that fills within a span of a catch-up has sessions of every age in one log. They stay until the last has expired. Deleting that file loses live text, and changing it needs room where the file system copies on write. Zeroing frames on other file systems was not built.
+- A folder from before 0.5.0 is [left as it is](full-disk-cannot-start.md) until there is room to convert it.
 
 ## The tests
 
-`test_expired_text_leaves_the_files` and the next two in `tests/disk/test_full_disk.py`. The case with a live session is expected to fail.
-
-## A standby whose disk fills as it runs
-
-A tester of the fix saw such a server keep its whole expired copy for five retentions. By reading, `Standby.receive` ignores its primary's calls once the disk has stalled, but still counts as streaming, so it never asks what has expired.
-Ending its stream there is left to try. That case has no test yet.
+`test_expired_text_leaves_the_files` and the next four in `tests/disk/test_full_disk.py`, and the last of `tests/sim/test_expiry_on_standbys.py`. The one of a catch-up is expected to fail.

@@ -1,6 +1,6 @@
 # A session outlasted its retention amid changes of model
 
-State: open
+State: fixed
 
 Found by: `chaos`, in seed 93000148 at c1bfb747
 
@@ -10,8 +10,21 @@ In the fleet `models`, a primary that had never changed still held a session whi
 
 ## What caused it
 
-It is only partly traced. I guessed that a seat went on stamping the session, but nothing touched it after its reply ended at 14.5 s. So expiry itself was late, perhaps because the primary's links broke at 28.9 s.
+The changes of model had no part in it. A primary that found that it had been paused, or that its clock had jumped, skipped that time twice: once for the pause, and once for not serving.
+The second skip threw away the part of a second that had been served before. Three jumps cost this cell 1.5 s. With a pause in every second, nothing would ever have expired.
 
-## The test
+I first guessed at a seat that went on stamping the session, and then at the primary's broken links.
 
-The last of `tests/sim/test_open_seeds.py` is expected to fail.
+Seed 101000254 of `sited` had a second cause. In a catch-up, a standby [joined two stamps](age-starts-again.md) in a new line after it had told the primary its lines. The primary then fetched a stamp of no known age, and took the session for fresh.
+
+## The fix
+
+A tick skips once. A standby's `Filled` has the clock of each such line among its pieces.
+
+## What it cost
+
+One byte in most `Filled` messages.
+
+## The tests
+
+`test_a_jump_of_the_primarys_clock_takes_nothing_from_the_service_before_it` in `tests/sim/test_outlasting.py`, the seed in `tests/sim/test_open_seeds.py`, and the last of `tests/replication/test_catch_up.py`.

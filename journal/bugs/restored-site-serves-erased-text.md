@@ -1,6 +1,6 @@
 # A cut-off site whose two disks were restored serves erased text
 
-State: open; no fix can keep both promises
+State: impossible
 
 Found by: the simulator's random faults, seed 60003947
 
@@ -8,7 +8,7 @@ Found by: the simulator's random faults, seed 60003947
 
 A rider was erased. Both folders of a site were restored from before that, and its machines started with the backhaul cut. The site served her sessions until it reached the store.
 
-## Why it cannot be fixed
+## Why no fix is possible
 
 Take two histories. In the first, the site loses power and its backhaul at the moment of the backup, and starts again. In the second, it runs on, the rider is erased, and both folders are then restored during a cut.
 The two machines start with the same bytes and receive no message in either, and the dates are the same if the power cut is as long. In the first history the site must serve her reply. So it does in the second.

@@ -173,6 +173,13 @@ def test_a_disk_that_has_long_been_full_deletes_each_span_that_expires_and_no_li
     assert reopened(tmp_path) == live
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-disk-keeps-expired-text.md")
+def test_expired_text_leaves_a_log_that_a_catch_up_has_just_filled(tmp_path):
+    live = [*LATER, piece(1, stop=5, touched=599)]
+    fill(tmp_path, LATER)
+    test_expired_text_leaves_the_files(tmp_path, NO_ROOM_AT_ALL, live)
+
+
 def test_a_copy_that_was_deleted_for_lack_of_room_is_not_whole_and_fills_again(crashed):
     async def run():
         async with opened(crashed) as (_, copy):

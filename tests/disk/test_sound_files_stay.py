@@ -8,10 +8,11 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from folders import by_id, fill, opened, piece, started, swept, synced, take
+from folders import by_id, files_bytes, fill, opened, piece, started, swept, synced, take
 from real_fleet import contents
 
 from draftcell.errors import UserError
+from draftcell.sessions.erasures import owner
 
 PIECES = [piece(number, touched=number) for number in range(30)]
 
@@ -103,6 +104,22 @@ def test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet(tmp_path, m
     asyncio.run(erase())
     monkeypatch.undo()
     assert started(tmp_path)[0] == by_id(PIECES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-unread-files.md")
+def test_an_erasure_leaves_no_text_in_a_file_that_cannot_be_read(tmp_path, monkeypatch):
+    async def erase():
+        async with opened(tmp_path) as (folder, copy):
+            copy.table.erasures.add(owner("phone") + bytes(8))
+            copy.erase([owner("phone")])
+            await synced(copy)
+            await swept(folder, older_than_s=0)
+
+    fill(tmp_path, [piece(1)])
+    fail_reads(monkeypatch, tmp_path, "")
+    asyncio.run(erase())
+    monkeypatch.undo()
+    assert b"<prompt 1>" not in files_bytes(tmp_path)
 
 
 def test_a_quiet_cells_log_comes_back_although_its_note_was_lost_too(tmp_path, monkeypatch):

@@ -1,8 +1,11 @@
 """A server of another release is refused by name, and counts as silent."""
 
+import pytest
+from sim.test_expiry_by_line import QUIET, ask_and_leave, holders
 from simulated import doubts, flowing, running
 
 from draftcell import __version__
+from draftcell.sessions.erasures import owner
 
 LONG_REPLIES = {"count": 6, "reply_tokens": [2000, 3000]}
 
@@ -35,3 +38,16 @@ def test_a_recovery_waits_for_a_server_of_another_release_as_for_a_dead_one(monk
     sim.run_for(6)
     assert len(flowing(sim)) == 6
     sim.conclude(waits_from_s=sim.now_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="site-that-missed-an-upgrade.md")
+def test_a_site_of_another_release_keeps_no_erased_text(monkeypatch):
+    sim = running(QUIET, servers=4, stations=[{"server": 0, "site_disk": True}])
+    ask_and_leave(sim)
+    monkeypatch.setattr("draftcell.cell.node.__version__", "0.5.0")
+    for name in "s0", "s0-disk":
+        sim.store.cut_off(name)
+        sim.faults.kill(sim.machines[name])()
+    sim.machines["s1"].node.erasures.add(owner("probe") + bytes(8))
+    sim.run_for(70)
+    assert "s0" not in holders(sim)

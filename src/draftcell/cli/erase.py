@@ -31,7 +31,7 @@ def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEE
     """Erase one rider's sessions from every copy, in every cell.
 
     Exits with 0 once no server's files hold them. Exits with 3 if only servers that do not answer are left, each of
-    which erases them as soon as it is back. Exits with 1 if the erasure is unfinished for any other reason.
+    which erases them once it is back on this release. Exits with 1 if the erasure is unfinished for any other reason.
 
     A reply that the rider is reading ends in an error. Other riders notice nothing. It is safe to run again.
 
@@ -126,6 +126,6 @@ def _verdict(erasure: Erasure, unrecorded: str, left: list[AdminError]) -> int:
     lines = [f"the record store has not taken the erasure: {unrecorded}"] if unrecorded else []
     lines += [f"{error}; its files may still hold the text" for error in left]
     if only_absent := not unrecorded and all(isinstance(error, AbsentError) for error in left):
-        lines.append("A server that does not answer erases the text as soon as it is back.")
+        lines.append("A server that does not answer erases the text as soon as it is back, on this release.")
     print(*lines, f"To finish this erasure, run the command again with --id {erasure.id}", sep="\n", file=sys.stderr)
     return ONLY_ABSENT if only_absent else 1
