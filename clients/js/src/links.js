@@ -440,7 +440,8 @@ export class Links {
       if (!link.greet || this.#discard(link) || this.#links.get(url) !== link) return;
       this.#drop(link, REDIAL_MS.other);
       this.#note(url, `denied: the token could not be fetched: ${error?.message ?? error}`);
-      this.#deny(url, this.#reasons.get(url), !this.#options.begun());
+      // The fetch may need the radio, which a reply that has begun waits for.
+      if (this.primary || !this.#options.begun()) this.#deny(url, this.#reasons.get(url), true);
     }
   }
 

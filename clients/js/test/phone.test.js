@@ -565,3 +565,16 @@ test("a quotation names the notices that it hides, so that they do not expire", 
     assert.deepEqual({ marks, vouch }, { marks: mark, vouch: 0, ...vouched });
   }
 });
+
+test("a reply that has begun outlasts a long tunnel, in which no token can be fetched", async (t) => {
+  let inTunnel = false;
+  const script = new Script(t, undefined, async () => (inTunnel ? Promise.reject(new Error("offline")) : "ada"));
+  await script.run(ASK, status(A), admit(A), ack(A, 0, [10]));
+  inTunnel = true;
+  await script.run(close(A), wait(40_000), outcome("running"));
+  assert.match(script.phone.trouble, /offline/);
+  inTunnel = false;
+  await script.run(wait(1600));
+  const { url } = script.dialled.at(-1);
+  await script.run(status(url), admit(url), ack(url, 1, [11]), { check: "tokens", final: [10, 11] });
+});

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import test from "node:test";
+import { Blocks } from "../src/chat/blocks.js";
 import { download } from "../src/chat/download.js";
 import { connect } from "../src/chat/index.js";
 import { Station } from "../src/chat/station.js";
@@ -259,4 +260,54 @@ test("a dead server does not use up the patience of a download that is going on"
   const options = { signal: new AbortController().signal, patienceMs: 3000, quietMs: 1 };
   const file = await download("text.json", hash, ["ws://a", "ws://dead"], options);
   assert.equal(Buffer.from(file).toString(), published.get(hash));
+});
+
+/** The bytes of a published file, one every `gapMs` at first. */
+function trickle(url, gapMs, gaps) {
+  async function* slowly(bytes) {
+    for (let at = 0; at < gaps; at++)
+      yield await new Promise((on) => setTimeout(on, gapMs, bytes.subarray(at, at + 1)));
+    yield bytes.subarray(gaps);
+  }
+  return new Response(slowly(Buffer.from(published.get(url.searchParams.get("file")))));
+}
+
+/** Gives what the promise does, on a clock that runs as fast as the work allows. */
+async function inNoTime(t, begin) {
+  let [now, over] = [0, false];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => now);
+  const outcome = begin();
+  outcome.catch(() => {}).then(() => (over = true));
+  for (; !over; now += 100, t.mock.timers.tick(100)) {
+    assert.ok(now < 300_000, "it never ended");
+    await new Promise(setImmediate);
+  }
+  return outcome;
+}
+
+test("a template is not given up while its bytes are coming", async (t) => {
+  const { rider } = fleet(t);
+  fetch.mock.mockImplementation(async (url) => trickle(url, 800, 50));
+  assert.equal(promptOf(await inNoTime(t, rider)), "usual");
+});
+
+test("a template is given up if no byte comes", async (t) => {
+  const { rider } = fleet(t);
+  fetch.mock.mockImplementation(() => new Promise(() => {}));
+  await assert.rejects(inNoTime(t, rider), { code: "unavailable" });
+});
+
+test("a download outlasts a dropout that is nearly as long as its patience", async (t) => {
+  const { faults, rider } = fleet(t);
+  Object.defineProperty(faults, "files", { get: () => performance.now() < 25_000 });
+  assert.equal(promptOf(await inNoTime(t, rider)), "usual");
+});
+
+test("a cut that is kept from the last chat splits no character", () => {
+  const blocks = new Blocks({ prompt: (turns) => `${turns.map(({ content }) => `:${content}`).join("")}:<` });
+  const turns = (said) => ["Hi", said, "And?"].map((content, at) => ({ role: at % 2 ? "assistant" : "user", content }));
+  blocks.of(turns("<"), []);
+  const { prefix, prompt } = blocks.of(turns("🚂"), []);
+  assert.ok([...prefix, prompt].every((block) => block.isWellFormed()));
 });

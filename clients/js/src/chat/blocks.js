@@ -29,7 +29,8 @@ export class Blocks {
     for (const place of turns.slice(0, 2 * MOST_BLOCKS)) {
       if (cuts.size >= MOST_BLOCKS) break;
       known[place] ??= sharedStart(this.#rendered(messages.slice(0, place), tools), whole).length;
-      cuts.add(known[place]);
+      // The text there may have changed since, and a cut must not split a character.
+      cuts.add(known[place] - Number(whole.codePointAt(known[place] - 1) > 0xffff));
     }
     this.#last = { said, cuts: known };
     const ends = [...cuts].filter((cut) => cut > 0 && cut < whole.length).sort((one, other) => one - other);

@@ -18,15 +18,7 @@ const areCounts = (value) => Array.isArray(value) && value.every(isCount);
 
 async function textAt(station, patienceMs, closing) {
   demand(station.has(TEXT), `${station.model} publishes no chat template, so ask it through a Phone`);
-  const stopper = new AbortController();
-  const timer = setTimeout(() => stopper.abort(), patienceMs);
-  closing?.addEventListener("abort", () => stopper.abort(), { signal: stopper.signal });
-  try {
-    return new ModelText(await station.json(TEXT, stopper.signal));
-  } finally {
-    clearTimeout(timer);
-    stopper.abort();
-  }
+  return new ModelText(await station.json(TEXT, closing, patienceMs));
 }
 
 /** Finds a station's cell and its model's text. The drafter loads behind it, and no reply waits for that. */

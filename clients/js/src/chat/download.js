@@ -25,18 +25,18 @@ async function get(server, hash, signal, heard) {
 
 /**
  * After `quietMs` with no byte, the next server is tried too. The last is not given up, since the silence may be the
- * radio's. If both then go on, the one that is behind stops.
+ * radio's. If both then go on, the one that is behind stops. All are given up after `silentMs` with no byte.
  */
-export async function download(name, hash, servers, { signal, patienceMs, quietMs }) {
+export async function download(name, hash, servers, { signal, patienceMs, quietMs, silentMs = Infinity }) {
   const running = new Map();
   let [heardAt, most, mostAt, failures, retryAt] = [-Infinity, 0, -Infinity, 0, 0];
   let file, until, wake;
-  let furthest = 0;
+  let [furthest, byteAt] = [0, performance.now()];
   let cause = new Error("no server answered");
 
   async function attempt(server, stopper) {
     const heard = (length) => {
-      heardAt = performance.now();
+      heardAt = byteAt = performance.now();
       if (length > furthest) [furthest, failures, retryAt, until] = [length, 0, 0, undefined];
       if (length >= most) [most, mostAt] = [length, heardAt];
       else if (heardAt < mostAt + quietMs && running.size > 1) stopper.abort();
@@ -50,6 +50,7 @@ export async function download(name, hash, servers, { signal, patienceMs, quietM
         // Tries that break together count as one.
         if (performance.now() >= retryAt) retryAt = performance.now() + RETRY_MS * 2 ** failures++;
         until ??= performance.now() + patienceMs;
+        if (performance.now() < until - RETRY_MS) retryAt = Math.min(retryAt, until - RETRY_MS);
       }
     }
     running.delete(server);
@@ -58,7 +59,7 @@ export async function download(name, hash, servers, { signal, patienceMs, quietM
 
   try {
     while (!file) {
-      if (signal.aborted || (running.size === 0 && retryAt > until))
+      if (signal?.aborted || performance.now() > byteAt + silentMs || (running.size === 0 && retryAt > until))
         throw new PhoneError("unavailable", `${name} could not be fetched: ${cause.message}`, { cause });
       const [now, free] = [performance.now(), servers.filter((server) => !running.has(server))];
       if (free.length > 0 && now >= retryAt && (running.size === 0 || now >= heardAt + quietMs)) {

@@ -139,13 +139,13 @@ export class Station {
   }
 
   /** A file's bytes, from the first server that has it. It is named by its hash, so a browser keeps it for good. */
-  async file(name, signal) {
+  async file(name, signal, silentMs) {
     demand(this.has(name), `the station publishes no ${name}: add it to [publish] in the fleet file`);
-    const how = { signal, patienceMs: this.#patienceMs, quietMs: this.#quietMs };
+    const how = { signal, silentMs, patienceMs: this.#patienceMs, quietMs: this.#quietMs };
     return download(name, this.hashOf(name), [...new Set([this.#url, ...this.servers])], how);
   }
 
-  async json(name, signal) {
-    return new Response(await this.file(name, signal)).json();
+  async json(name, signal, silentMs) {
+    return new Response(await this.file(name, signal, silentMs)).json();
   }
 }
