@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 from sim.test_notices import CACHED, CLOSED, OPEN, SYSTEM, App, publish, quiet
-from simulated import fleet, target
+from simulated import LONG, Probe, fleet, target
 
 from draftcell.models import notices
 from draftcell.protocol.marks import MAX_MARKS
-from draftcell.protocol.phone import NOTICE_MARK, Compose, Request
+from draftcell.protocol.phone import NOTICE_MARK, Admit, Ask, Compose, Error, Leave, Refuse, Request, Resume
 
 
 def request_of(blocks):
@@ -96,10 +96,7 @@ def test_a_replaced_notice_stays_while_a_chat_at_another_cell_quotes_it():
     assert answer(App(sim, "other"), [mark, "?"])
 
 
-NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-expired-early.md")
-
-
-@pytest.mark.parametrize("after_s", [2, pytest.param(35, marks=NO_COPY)])
+@pytest.mark.parametrize("after_s", [2, 35])
 def test_a_request_that_is_repeated_while_the_notices_cell_is_silent_gets_its_reply(after_s):
     sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)))
     blocks = [f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x}?"]
@@ -107,3 +104,38 @@ def test_a_request_that_is_repeated_while_the_notices_cell_is_silent_gets_its_re
     sim.run_for(after_s)
     sim.faults.cut([("s0", "s1"), ("s1", "s0")])
     assert answer(app, blocks) == first == target(request_of([f"{CLOSED}?"]))
+
+
+def silence(monkeypatch):
+    monkeypatch.setattr("draftcell.cell.departures.Departures.asked", lambda *_: None)
+
+
+def test_so_does_a_restarted_apps_after_a_power_cut(monkeypatch):
+    sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)))
+    blocks = [f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x}?"]
+    first = answer(app := App(sim), blocks)
+    app.phone.close()
+    silence(monkeypatch)
+    sim.faults.inject("power_cut")()
+    sim.run_for(5)
+    assert answer(App(sim), blocks) == first != []
+
+
+def test_one_whose_reply_has_moved_here_waits_for_that_cell_and_a_new_one_does_not(monkeypatch):
+    sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)))
+    request = replace(LONG, prompt=f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x} Lifts?")
+    session, moved = Probe(sim, cell=1).ask(request), Probe(sim)
+    moved.send(Resume(1, session, 0, from_cell=1))
+    moved.wait_for(Admit)
+    moved.send(Leave())
+    silence(monkeypatch)
+    for prompt, kind in (request.prompt.replace("Lifts", "Stairs"), Error), (request.prompt, Refuse):
+        (again := Probe(sim)).send(Ask(2, replace(request, prompt=prompt)))
+        assert isinstance(again.wait_for(Error | Refuse), kind)
+
+
+def test_a_notice_is_fetched_through_a_standby_if_the_two_primaries_are_cut_apart():
+    sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)))
+    blocks = [f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x}?"]
+    sim.faults.cut([("s0", "s1"), ("s1", "s0")])
+    assert answer(App(sim), blocks) == target(request_of([f"{CLOSED}?"]))

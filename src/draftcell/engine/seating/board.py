@@ -4,6 +4,9 @@ Each version is saved as a finished session of no phone, whose prompt is the not
 replicated, merged and expired as any other. The current one is that of the highest rank, and never expires, since the
 primary keeps touching it. Phones hear of it once it is saved and prefilled. They wait while a missing server may have a
 later one (`replication.notice`).
+
+A request's id depends on the text of each notice that it marks. So one that is fetched from another cell is saved here
+too, for as long as requests use it, and that copy will do while its cell cannot answer.
 """
 
 from collections.abc import Callable, Iterable
@@ -15,6 +18,7 @@ from msgspec.json import encode as json
 from draftcell.engine.prefill.ahead import PREFILL_WITHIN_S
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
+from draftcell.engine.seating.receipts import CLERK
 from draftcell.models import notices
 from draftcell.models.notices import Notice
 from draftcell.models.tools import tool_grammar
@@ -27,8 +31,8 @@ from draftcell.sessions.lines import line_of
 from draftcell.sessions.session import Session
 
 FRESH_PART = 1 / 3  # of the retention
-BROUGHT_S = 1.0  # for which another cell's notice is kept. That cell counts only a fetch as a use.
-FALLBACK_S = 30.0  # after that, for which it will do if that cell is silent
+BROUGHT_S = 1.0  # for which another cell's notice is not fetched again. That cell counts only a fetch as a use.
+COPY = b"\xff"  # ends the id of its saved copy
 AWAITED = "0" * 2 * SESSION_ID_BYTES  # a version that no phone has, and that is never posted
 
 
@@ -109,18 +113,33 @@ class Board:
             self.find(version)
         elif (version, cell) not in self._reminded:
             self._reminded.add((version, cell))
-            self.remind(bytes.fromhex(version), cell)
+            self.remind(name := bytes.fromhex(version), cell)
+            self._use_copy(name)
 
     def brought(self, saved: str, beside: Iterable[bytes]) -> None:
         """Its request needs those others too, which were fetched first."""
-        self.make_do(beside)
-        notice = notices.read(saved)
-        self._brought[notice.version] = notice, self._now + BROUGHT_S
+        name = bytes.fromhex(notices.version_of(saved))
+        if self._table.get(name + COPY) is None:
+            copy = self._table.open(name + COPY, Head(CLERK, Request(saved, 0, 1)))
+            copy.finish, copy.rank = Finish.LENGTH, self._scheduler.primary.next_rank()
+            self._scheduler.touch(copy)
+        self.make_do({name, *beside})
 
     def make_do(self, names: Iterable[bytes]) -> None:
         """With the copies that were fetched earlier, if there are any."""
-        for version in self._brought.keys() & {name.hex() for name in names}:
-            self._brought[version] = self._brought[version][0], self._now + BROUGHT_S
+        for copy in filter(None, map(self._use_copy, names)):
+            notice = notices.read(copy.head.request.prompt)
+            self._brought[notice.version] = notice, self._now + BROUGHT_S
+
+    def has_copy(self, name: bytes) -> bool:
+        return self._table.get(name + COPY) is not None
+
+    def _use_copy(self, name: bytes) -> Session | None:
+        if (copy := self._table.get(name + COPY)) is not None:
+            if copy.touched != self._table.clock:
+                self._scheduler.touch(copy)
+            self._scheduler.outbox.flush_soon(self._now)
+        return copy
 
     def adopted(self, pieces: list[Piece]) -> None:
         self._stale |= any(piece.head is not None and piece.head.phone == OPERATOR for piece in pieces)
@@ -128,7 +147,7 @@ class Board:
     def tick(self, now: float) -> None:
         self._now = now
         if self._brought:
-            self._brought = {version: kept for version, kept in self._brought.items() if now < kept[1] + FALLBACK_S}
+            self._brought = {version: kept for version, kept in self._brought.items() if now < kept[1]}
         if self._stale or (self._latest and self._table.get(self._latest.id) is not self._latest):
             self._load()
         if self._latest is not None:

@@ -91,6 +91,13 @@ class Composer:
             return None
         return None if self._generation and self.session_id(phone, session.head.request) != session_id else session
 
+    def may_have(self, phone: str, asked: Request, charge: Charge) -> bool:
+        """Whether a session of this phone could be that request's, whatever its marks stand for."""
+        parts = MARKED.split(asked.prompt, MAX_MARKS)[:: MARKED.groups + 1]
+        saved = [session.head.request for session in self._table.owned_by({owner(phone)})]
+        charge(sum(REQUEST_S + len(each.text) * READ_BYTE_S for each in saved))
+        return any(each.seed == asked.seed and all(part in each.prompt for part in parts) for each in saved)
+
     def compose(self, phone: str, ask: Ask, charge: Charge) -> Request:
         """Text is charged for as it is looked up, so a request that then fails has paid too."""
         asked = self._unerased(phone, ask.request)

@@ -49,6 +49,7 @@ class Migration:
     number: int = 0
     stamp: int = 0
     until: float = 0.0
+    detour: bool = False  # as in its `Fetch`
     asked: tuple[float, float] = -inf, -inf
 
     @property
@@ -125,6 +126,7 @@ class Migrations:
                 return False
         migration.cell, migration.after, migration.number = cell, after, next(self._numbers)
         migration.asked = context.copy.births.now()
+        migration.detour = connection.move_overdue
         migration.until = now + ABSENT_S + context.longest_round_trip_s(holders)
         self._migrations[migration.number] = self._by_connection[connection] = migration
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)

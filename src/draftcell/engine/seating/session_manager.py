@@ -188,8 +188,7 @@ class SessionManager:
         for migration in self.migrations.overdue(now):
             connection, resume = migration.connection, migration.resume
             if migration.ask:
-                self.board.make_do(migration.fetched)
-                self._ask(connection, migration.ask, now, fetched=migration.fetched)
+                self._do_without_notice(migration, migration.ask, now)
             else:
                 self._doubt.hold(connection.phone, resume, now)
                 self._refuse(connection, resume.ticket, (0, self.migrations.silence(migration)), now)
@@ -208,6 +207,18 @@ class SessionManager:
             self.starts.keep_seats()
             for seat in seats.review(now):
                 self._free_silent(seat, now)
+
+    def _do_without_notice(self, migration: Migration, ask: Ask, now: float) -> None:
+        """Its cell is silent. With no copy a new request fails, and one whose reply may have moved here waits."""
+        connection, has_copy = migration.connection, self.board.has_copy(migration.resume.session)
+        charge = partial(connection.account.charge, now=now)
+        if not (has_copy or migration.detour):
+            self.migrations.fetch(migration, now)
+        elif has_copy or not self._composer.may_have(connection.phone, ask.request, charge):
+            self.board.make_do(migration.fetched)
+            self._ask(connection, ask, now, fetched=migration.fetched)
+        else:
+            self._refuse(connection, ask.ticket, (RETRY_S, self.migrations.silence(migration)), now)
 
     def _free_silent(self, seat: Seat, now: float) -> None:
         if seat.running:
@@ -299,12 +310,14 @@ class SessionManager:
         if (migration := self.migrations.answered(answer)) is None:
             return
         connection, resume = migration.connection, migration.resume
-        if migration.ask and answer.doubted:
+        if migration.ask and answer.doubted and not self.board.has_copy(resume.session):
             self._refuse(connection, resume.ticket, doubted(connection.phone, now), now)
             return
         if migration.ask:
             if answer.piece and answer.piece.head:
                 self.board.brought(answer.piece.head.request.prompt, migration.fetched)
+            elif answer.doubted:
+                self.board.make_do(migration.fetched)
             self._unread[connection] = partial(self._ask, connection, migration.ask, fetched=migration.fetched)
             return
         if answer.doubted:
