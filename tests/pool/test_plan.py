@@ -90,8 +90,9 @@ def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
     [
         (snapshot(32, [200] * 50), []),  # a wide pool needs none
         (snapshot(3, [200] * 9), []),
-        (snapshot(3, [200] * 11, to_come=[10] * 9 + [900, 800]), [9, 10]),  # those that will live longest
-        (snapshot(32, [200, 3000]), [1]),
+        (snapshot(3, [200] * 11, to_come=[10] * 9 + [900, 800], reserve=False), [9, 10]),  # the longest to live
+        (snapshot(32, [200, 3000], reserve=False), [1]),
+        (snapshot(32, [200, 3000]), [1, 1]),  # the standby that has the first copy may be lost too
         (snapshot(32, [200, 3000], suspect=[False, True]), []),
         (snapshot([BUSY, *[QUIET] * 31], [200, 450], host=5), [1]),
         (snapshot([QUIET, *[verifier(free=0)] * 2], [200] * 20), []),
@@ -122,7 +123,7 @@ def test_an_idle_standby_copies_what_nothing_needs():
 def test_a_quick_standby_tops_a_copy_up_only_once_that_is_worth_an_order():
     verifiers = [verifier(Speed(0.01, 0.11, turns_s=25_000, tokens_s=100_000)) for _ in range(3)]
     lacks = {(2, column): 100 if column < 20 else 10 for column in range(500)}
-    plan = make_plan(snapshot(verifiers, [200] * 500, lacks=lacks, idle=[False, False, True]))
+    plan = make_plan(snapshot(verifiers, [200] * 500, lacks=lacks, idle=[False, False, True], reserve=False))
     assert plan.orders and all(column < 20 for _, column in plan.orders)
 
 
@@ -144,7 +145,7 @@ def test_a_strained_primarys_plan_holds_while_a_seconds_tokens_fit_its_only_loss
 def test_as_a_failover_nears_its_limit_copies_go_first_and_replies_may_not_outrun_them(
     count, tokens_s, hurried, outgrown
 ):
-    plan = make_plan(snapshot(3, [200] * count, tokens_s=tokens_s))
+    plan = make_plan(snapshot(3, [200] * count, tokens_s=tokens_s, reserve=False))
     assert (plan.hurried.any(), plan.outgrown) == (hurried, outgrown)
 
 
@@ -209,10 +210,7 @@ def test_a_plan_changes_nothing_in_its_snapshot():
     np.testing.assert_equal(vars(pool), before)
 
 
-HALF_LOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-helpers-lost-at-once.md")
-
-
-@pytest.mark.parametrize(("helpers", "tokens"), [(5, 160), pytest.param(3, 80, marks=HALF_LOST)])
+@pytest.mark.parametrize(("helpers", "tokens"), [(5, 160), (3, 80)])
 def test_the_copies_allow_for_two_helpers_to_be_lost_at_once(helpers, tokens):
     pool = snapshot([BUSY, *[QUIET] * helpers], [tokens] * 20, host=[1, 2] * 10)
     plan = make_plan(pool)

@@ -13,7 +13,6 @@ from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
 NARROW = 8  # verifiers. With more, the margin on one helper's loss covers a second.
-SMALL = 6  # verifiers, of which two are a third
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
 
@@ -127,12 +126,13 @@ def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
 def standby_lost_too(failover: Risk) -> list[Risk]:
     """With a reserve, a cell outlives that. The survivors' time is shared with the sessions that the standby checked.
 
-    A larger pool that lends only copies for it. During a drain it would be a third server away.
+    One that is draining may be gone by then. If that left a single server, the cell would stop anyway. If it left two,
+    their caches are needed for the drain's own texts until those have moved.
     """
     pool, risks = failover.pool, []
-    able = failover.heirs | pool.standbys
-    narrow = not pool.lenders.any() or 2 < np.count_nonzero(able) < SMALL
-    if not (pool.cell.reserve and pool.caches and narrow) or pool.leaving.any():
+    able = (failover.heirs | pool.standbys) & ~pool.leaving
+    moving = any((stock.leaving_s or 0.0) > 0 for stock in pool.stocks)
+    if not (pool.cell.reserve and pool.caches) or (pool.leaving.any() and np.count_nonzero(able) - 1 < 2 + moving):
         return []
     for row in np.flatnonzero(failover.heirs & pool.standbys).tolist():
         if (heirs := able & (pool.rows != row)).any():
@@ -160,7 +160,7 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
         able = ~pool.barred[:, (holder == row) & pool.barred[HOME]].all(axis=1)  # for another engine, even unlent
         heirs = (pool.staying | able & ~pool.leaving) & (pool.rows != row)
         risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
-    if len(risks) > 1 and 4 < np.count_nonzero(pool.staying) <= NARROW:
+    if len(risks) > 1 and 3 < np.count_nonzero(pool.staying) <= NARROW:
         # Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least.
         worst = sorted(risks, key=lambda row: -risks[row].prefill_s)[:2]
         most_s = min(max(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]), least_s) for row in worst)
