@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from itertools import compress
 from math import inf
 
 import numpy as np
@@ -39,6 +40,10 @@ class Plan:
     room: Room
     with_standby: list[Risk]  # the primary's loss, together with that of each
     spare_tokens: float = 0.0  # of new text, that would fit in the margin of any loss. None do while text is moving.
+
+    def lost_with(self, risk: Risk) -> int:
+        """The room that the standby's own texts need, for one of `with_standby`."""
+        return sum(stock.peak for stock in compress(risk.pool.stocks, self.failover.heirs & ~risk.heirs))
 
     def holds(self, texts: int) -> bool:
         """Too little has changed for another review to be needed within a second."""

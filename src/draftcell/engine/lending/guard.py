@@ -165,6 +165,9 @@ class Guard:
         sole = np.any([risk.heirs for risk in (plan.move, *plan.with_standby)], axis=0)
         alone = sole & ~pool.lenders.any()  # it must come to have every text
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
+        for risk in plan.with_standby * pool.spreads:
+            parts = risk.heirs * (pool.room + 1)
+            claims = np.maximum(claims, (budget.peak + plan.lost_with(risk)) * bool(budget.peak) * parts / parts.sum())
         for row, helper in enumerate(survey.helpers, start=1):
             helper.claim, helper.hope = int(claims[row]), int(hopes[row])
             helper.brings = {names[host]: ceil(tokens[row]) for host, tokens in brought.items()}
@@ -290,6 +293,8 @@ class Guard:
         # The other cells of this cache are already in its peak. Those of a hub's other workers are not.
         others = max(plan.room.spoken_for[HOME][heirs].sum() - (pool.stocks[HOME].peak - plan.room.own), 0)
         self._room = float(pool.room[heirs].sum() - others) if heirs.any() else inf
+        for risk in plan.with_standby * pool.spreads:
+            self._room = min(self._room, pool.room[risk.heirs].sum() - others - plan.lost_with(risk))
         self._claim(survey, plan, now)
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
