@@ -400,7 +400,8 @@ class Service:
     def _shape(self) -> tuple[float, int, bool]:
         """A site that is alone keeps no room for a loss, since it could neither inherit a cell nor hand one on."""
         fleet, alone = self._resources.fleet, self.primary.membership.record.site and not self.primary.heirs
-        return 1.0 if alone else self._resources.surviving, len(fleet.cells), fleet.lend
+        part = self._resources.surviving if self.guard.spreads else capacity.surviving(fleet, spreads=False)
+        return 1.0 if alone else part, len(fleet.cells), fleet.lend
 
     def _seats_elsewhere(self) -> int:
         """With caches, the guard counts guests. Without lending, `Capacity` does."""

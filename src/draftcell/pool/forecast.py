@@ -9,6 +9,8 @@ from bisect import bisect_left
 from math import ceil, inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
 from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
@@ -57,6 +59,12 @@ def hosting_slack_s(host: Speed, heir: Speed) -> float:
 def may_host(host: Speed, heir: Speed, least_s: float = LEAST_HOSTING_S) -> bool:
     """If not, a helper checks a session alone only because the session's own verifier is lost, leaving or full."""
     return hosting_slack_s(host, heir) >= least_s
+
+
+def too_slow_to_lose(host: Speed) -> bool:
+    """Its guests would be late on a like verifier, however warm their text and however prompt the processes."""
+    prompt = replace(host, late_s=0.0)
+    return hosting_slack_s(prompt, prompt) < 0
 
 
 def hosting(host: Speed, heir: Speed, round_s: float = 0.0, least_s: float = LEAST_HOSTING_S) -> tuple[float, float]:

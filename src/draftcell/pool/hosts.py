@@ -83,6 +83,9 @@ def rehost(pool: Snapshot) -> list[Move]:
     if home_s <= MOVE_S / 2 and pool.staying[HOME] and not pool.urgent[HOME]:  # not worth a prefill elsewhere
         nearer = cached[HOME + 1 :].any(axis=0) & (cold[HOME] > 0)  # a helper could give its turn at once
         favour[HOME, loose & ~nearer] -= 1 + queued[HOME] / pool.rates[HOME] + WORK_WEIGHT * MOVE_S / 2
+    alone_s = (queued[HOME] + cold[HOME, loose & pool.admitted].sum()) / pool.rates[HOME]
+    if not pool.spreads and pool.staying[HOME]:
+        favour[HOME, loose & ~shed & (alone_s <= MARGIN * pool.left_s)] = -3 * NEVER
     favour[:, pool.suspect] += pool.running[:, None]  # the riders that a crash would hold up
     favour[pool.barred | ~((pool.lenders | (pool.rows == HOME))[:, None] | pool.barred[HOME])] = np.inf
 

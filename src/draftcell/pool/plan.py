@@ -56,7 +56,10 @@ def make_plan(before: Snapshot) -> Plan:
     moves = rehost(before)
     pool = _moved(before, moves)
     slow, heirs = _heirs(pool)
-    failover, move = risks.primary_lost(pool, heirs), risks.planned_move(pool, heirs)
+    failover, move = (
+        risks.primary_lost(pool, heirs),
+        risks.planned_move(pool, heirs if pool.spreads else pool.lenders & ~pool.leaving),
+    )
     lost, second = risks.helpers_lost(pool), risks.heirs_lost(pool, heirs)
     exposed = np.array([row in lost and not lost[row].fits for row in range(len(pool.rows))])
     safe = pool.staying & (~exposed & ~exposed[HOME] | (pool.rows == HOME))
@@ -127,11 +130,14 @@ def _heirs(pool: Snapshot) -> tuple[Flags, Flags]:
     matters only if one of them has nearly everything. The one that is kept warm stays so until another is much quicker.
     """
     rows = pool.standbys & ~pool.leaving if (pool.standbys & ~pool.leaving).any() else pool.standbys
-    most_s, lenders = failover_s(pool.speeds[HOME]), pool.lenders & ~pool.leaving & bool(pool.cell.standbys)
+    most_s, lenders = (
+        failover_s(pool.speeds[HOME]),
+        pool.lenders & ~pool.leaving & bool(pool.cell.standbys) & pool.spreads,
+    )
     seconds = np.array([Risk(pool, pool.whole > 0, pool.rows == n).prefill_s if rows[n] else inf for n in pool.rows])
     in_time = seconds <= max(most_s, seconds.min() + MOVE_S)
     costs = np.where(in_time, seconds + most_s * (pool.room < pool.stocks[HOME].peak), inf)
-    slow = rows & (costs > costs.min() + MOVE_S) & (not pool.lenders.any() or costs.min() <= MOVE_S)
+    slow = rows & (costs > costs.min() + MOVE_S) & (not pool.spreads or costs.min() <= MOVE_S)
     chosen = (rows & ~slow) & (pool.rows == ((rows & ~slow) * (1 + pool.claimed)).argmax())
     return slow, lenders if lenders.any() else chosen
 

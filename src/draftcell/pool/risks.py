@@ -136,7 +136,7 @@ def standby_lost_too(failover: Risk) -> list[Risk]:
         return []
     for row in np.flatnonzero(failover.heirs & pool.standbys).tolist():
         if (heirs := able & (pool.rows != row)).any():
-            heirs &= pool.lenders.any() | (pool.rows == heirs.argmax())  # without lending, one takes it all
+            heirs &= pool.spreads | (pool.rows == heirs.argmax())
             inherited = failover.inherited + int(pool.running[row])
             most_s = failover.most_s * max(failover.inherited / max(inherited, 1), 1 / 2)
             risks.append(Risk(pool, failover.texts, heirs, most_s, MARGIN**2 * most_s, inherited))

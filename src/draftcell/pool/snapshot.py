@@ -2,12 +2,22 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import compress
 
 import numpy as np
 
 from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
-from draftcell.pool.forecast import LEAST_HOSTING_S, ROUND_S, SHUT_HOSTING_S, loan_s, may_host, prefill_rate, turn_s
+from draftcell.pool.forecast import (
+    LEAST_HOSTING_S,
+    ROUND_S,
+    SHUT_HOSTING_S,
+    loan_s,
+    may_host,
+    prefill_rate,
+    too_slow_to_lose,
+    turn_s,
+)
 from draftcell.protocol.lending import Stock
 
 HOME, NOWHERE = 0, -1
@@ -85,6 +95,15 @@ class Snapshot:
         self._loans_s: Floats = np.array(list(map(loan_s, self.speeds, self.trips_s, self.hosted))) * (self.rows > HOME)
         self.running: Floats = self.sessions - starting  # since the rest are not yet admitted
         self.rates: Floats = np.array(list(map(prefill_rate, self.speeds, self.running.tolist())))
+
+    @cached_property
+    def spreads(self) -> bool:
+        """A failover may share out the sessions. Otherwise one standby must be ready for all of them.
+
+        A cell of three servers does not outlive a second loss, so it need not fear that of a helper.
+        """
+        exposed = self.caches and len(self.cell.lenders) > 2
+        return any(not (exposed and too_slow_to_lose(speed)) for speed in compress(self.speeds, self.lenders))
 
     def named(self, names: list[str]) -> Flags:
         return np.array([False, *(name in names for name in self.names)])

@@ -35,6 +35,7 @@ class Guard:
         self.hosted = self.outgrown = False  # some sessions are on other verifiers; see `Plan`
         self.level = inf  # see `RateFloor`
         self.roomy = False  # the cell may seat more than its own verifier could. A site must be able to manage alone.
+        self.spreads = True  # see `Snapshot`
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -162,8 +163,8 @@ class Guard:
         refused, names = max(budget.refused(now), not budget.peak), [pool.me, *pool.names]
         claims, brought = room.claims(budget.peak, before), room.brought(min(room.own, budget.peak), before)
         wanted = room.adding(Text(refused, 0)).claims(budget.peak + refused, before) if refused else claims
-        sole = np.any([risk.heirs for risk in (plan.move, *plan.with_standby)], axis=0)
-        alone = sole & ~pool.lenders.any()  # it must come to have every text
+        sole = [risk.heirs for risk in plan.with_standby if not pool.spreads]
+        alone = np.any([plan.move.heirs & ~pool.lenders.any(), *sole], axis=0)  # it must come to have every text
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
         for risk in plan.with_standby * pool.spreads:
             parts = risk.heirs * (pool.room + 1)
@@ -318,7 +319,8 @@ class Guard:
         placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
         placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
         self._sent.append(0)
-        self.roomy = pool.load < 1 / 2 and not around.on_site
+        self.spreads = pool.spreads or not pool.lenders.any()
+        self.roomy = pool.load < 1 / 2 and not around.on_site and self.spreads
         self.level = float(pool.load * ROUND_S * pool.turns_s[HOME]) if placement.invited else inf
         if pool.leaving.any():  # its texts count on two verifiers, and its room will soon be back
             self._restarting_until = now + LEAVE_WITHIN_S

@@ -55,13 +55,13 @@ def _by_verifier(cost: VerifierCost, after_loss: bool, resuming: bool) -> int:
     return max(int((size - prefills) * min(reserve_left, 1.0)), 1) * (batches - (prefills and size == 1))
 
 
-def surviving(fleet: Fleet) -> float:
+def surviving(fleet: Fleet, spreads: bool = True) -> float:
     """The part of its usual verifier time that a cell can count on, once a server is lost.
 
     Without lending only a standby can inherit, so a server that is no cell's home helps only those that it follows.
     """
     servers, cells, homes = len(fleet.verifiers()), len(fleet.cells), {cell.home for cell in fleet.cells}
-    if fleet.lend:
+    if fleet.lend and spreads:
         return 1.0 if servers > cells else (servers - 1) / cells
     spared = all(
         not homes.issuperset(fleet.candidates(cell)[len(cell.site) or 1 :][: fleet.standbys]) for cell in fleet.cells
