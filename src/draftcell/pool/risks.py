@@ -126,13 +126,14 @@ def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
 def standby_lost_too(failover: Risk) -> list[Risk]:
     """With a reserve, a cell outlives that. The survivors' time is shared with the sessions that the standby checked.
 
-    One that is draining may be gone by then. If that left a single server, the cell would stop anyway. If it left two,
-    their caches are needed for the drain's own texts until those have moved.
+    One that is draining may be gone by then. If that left a single server, the cell would stop anyway. If it left two
+    whose caches are crowded, the drain's own texts go first.
     """
     pool, risks = failover.pool, []
     able = (failover.heirs | pool.standbys) & ~pool.leaving
     moving = any((stock.leaving_s or 0.0) > 0 for stock in pool.stocks)
-    if not (pool.cell.reserve and pool.caches) or (pool.leaving.any() and np.count_nonzero(able) - 1 < 2 + moving):
+    crowded = moving and bool((pool.free[able] < pool.whole.sum()).any())
+    if not (pool.cell.reserve and pool.caches) or (pool.leaving.any() and np.count_nonzero(able) - 1 < 2 + crowded):
         return []
     for row in np.flatnonzero(failover.heirs & pool.standbys).tolist():
         if (heirs := able & (pool.rows != row)).any():

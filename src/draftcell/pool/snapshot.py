@@ -96,7 +96,7 @@ class Snapshot:
         self.running: Floats = self.sessions - starting  # since the rest are not yet admitted
         self.rates: Floats = np.array(list(map(prefill_rate, self.speeds, self.running.tolist())))
 
-    @cached_property
+    @property
     def spreads(self) -> bool:
         """A failover may share out the sessions. Otherwise one standby must be ready for all of them.
 

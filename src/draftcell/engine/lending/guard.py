@@ -166,7 +166,7 @@ class Guard:
         sole = [risk.heirs for risk in plan.with_standby if not pool.spreads]
         alone = np.any([plan.move.heirs & ~pool.lenders.any(), *sole], axis=0)  # it must come to have every text
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
-        for risk in plan.with_standby * pool.spreads:
+        for risk in self._shared_losses(plan, now):
             parts = risk.heirs * (pool.room + 1)
             claims = np.maximum(claims, (budget.peak + plan.lost_with(risk)) * bool(budget.peak) * parts / parts.sum())
         for row, helper in enumerate(survey.helpers, start=1):
@@ -176,6 +176,10 @@ class Guard:
         if not places <= self._places:  # another cell may be turning to the same heir
             self._unsure = dict.fromkeys(self._unsure, now)
         self._places = places
+
+    def _shared_losses(self, plan: Plan, now: float) -> list[Risk]:
+        """Those after which the pool needs room for two servers' texts. A restart is already using one's."""
+        return plan.with_standby * (plan.failover.pool.spreads and now > self._restarting_until)
 
     def _confirm(self, survey: Survey, plan: Plan) -> None:
         placement, heirs = self._placement, list(compress(survey.helpers, plan.failover.heirs[1:]))
@@ -294,7 +298,7 @@ class Guard:
         # The other cells of this cache are already in its peak. Those of a hub's other workers are not.
         others = max(plan.room.spoken_for[HOME][heirs].sum() - (pool.stocks[HOME].peak - plan.room.own), 0)
         self._room = float(pool.room[heirs].sum() - others) if heirs.any() else inf
-        for risk in plan.with_standby * pool.spreads:
+        for risk in self._shared_losses(plan, now):
             self._room = min(self._room, pool.room[risk.heirs].sum() - others - plan.lost_with(risk))
         self._claim(survey, plan, now)
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
