@@ -1,12 +1,16 @@
 """A reply is labelled by the model that made it, and judged by the limits of the model that the cell gives now."""
 
 import aiohttp
+import openai
+import pytest
 from client.stub_cell import in_loop
+from gateway.test_as_asked import Foreign
 from gateway.test_gateway import CHAT, serving
 
+from draftcell.client import DeniedError
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.standin.words import Words
-from draftcell.protocol.phone import OTHER_MODEL, Ask, OtherModel, session_id
+from draftcell.protocol.phone import OTHER_MODEL, Ask, Hello, OtherModel, session_id
 from draftcell.protocol.wording import Wording
 
 ANY = CHAT | {"model": "any"}
@@ -48,3 +52,42 @@ async def test_a_name_that_was_given_by_hand_is_only_the_first_models():
         for name, label in (3, "by hand"), (2, "newer"), (3, "by hand"):
             cell.answer = Giving(cell, Wording(1, name))
             assert (await sdk.chat.completions.create(**ANY)).model == label
+
+
+def followed(text):
+    async def load(other):
+        if text is None:
+            raise DeniedError("it is a plug-in")
+        return Model("new", text, other.wording.context_tokens, other.wording)
+
+    return Stations({}, 0, models={0: Model("old", Words(), 100, Wording(2, 2, 100))}, load=load)
+
+
+@in_loop
+async def test_a_prompt_is_too_long_only_for_the_model_that_the_cell_gives_now():
+    async with serving(stations=followed(Words())) as (cell, sdk):
+        cell.answer = Giving(cell, Wording(2, 2, 100))
+        with pytest.raises(openai.BadRequestError, match="must fit in 100"):
+            await sdk.completions.create(model="any", prompt="Trains? " * 200)
+        cell.answer = Giving(cell, Wording(2, 2, 1000))
+        assert (await sdk.completions.create(model="any", prompt="Trains? " * 200)).model == "new"
+
+
+@in_loop
+async def test_a_gateway_follows_its_cell_to_another_tokenizer_and_back():
+    async with serving(stations=followed(Foreign())) as (cell, sdk):
+        for number, name, tokenizer in (3, "new", 0), (2, "old", Words().tokenizer):
+            cell.answer = Giving(cell, Wording(number, number, 100))
+            assert (await sdk.chat.completions.create(**ANY)).model == name
+            assert [each for each in cell.heard if isinstance(each, Hello)][-1].tokenizer == tokenizer
+
+
+@in_loop
+async def test_a_gateway_is_not_healthy_while_it_cannot_read_its_cells_model():
+    async with serving(stations=followed(None)) as (cell, sdk), aiohttp.ClientSession() as http:
+        health, cell.answer = str(sdk.base_url).replace("v1/", "health"), Giving(cell, Wording(3, 3, 100))
+        with pytest.raises(openai.InternalServerError):
+            await sdk.chat.completions.create(**ANY)
+        assert (await http.get(health)).status == 503
+        cell.answer = Giving(cell, Wording(2, 2, 100))
+        assert (await http.get(health)).status == 200

@@ -1,7 +1,7 @@
 """No model begins a reply to a prompt that was written for another."""
 
 import pytest
-from sim.test_engines import NEW, OLD, REQUEST, pilot_at, started
+from sim.test_engines import NEW, OLD, REQUEST, TOKENIZER, pilot_at, started, with_another_tokenizer
 from simulated import Probe
 
 from draftcell.lab.check.target import target_reply
@@ -59,3 +59,13 @@ def test_a_reply_that_moves_before_its_first_token_keeps_its_model(sim):
     second.send(wire.Resume(1, wire.session_id("probe", SHORT), 0, from_cell=0, wording=wording))
     second.finish()
     assert not first.tokens() and second.tokens() == target_reply(NEW, SHORT)
+
+
+def test_a_phone_whose_tokenizer_is_no_longer_given_is_told_which_model_is(monkeypatch, request):
+    with_another_tokenizer(monkeypatch)
+    sim = request.getfixturevalue("sim")
+    sim.faults.kill(sim.machines["s1"])
+    sim.run_for(5)
+    probe = Probe(sim, tokenizer=TOKENIZER + 1)
+    probe.send(wire.Ask(1, SHORT, wording=Wording(NEW)))
+    assert probe.wait_for(wire.Error).wording.template == OLD

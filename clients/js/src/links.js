@@ -137,6 +137,11 @@ export class Links {
     return !this.primary && this.#known().every((url) => this.#failedAt.has(url) && !this.#deniedBy.has(url));
   }
 
+  /** The servers that it was given. */
+  get seeds() {
+    return this.#options.servers;
+  }
+
   relocate(servers) {
     if (!this.astray || servers.every((url) => this.#failedAt.has(url))) return;
     [this.#options.servers, this.#members] = [[...servers], []];

@@ -26,6 +26,7 @@ export class Phone {
   /** The calls of `prefixes` and `notice` that are waiting for a primary. */
   #waiting = [];
   #drafts;
+  #draftersTokenizer;
   /** Gives the station's present `servers` and `cell`. */
   #locate;
   #locateAt = -Infinity;
@@ -48,6 +49,7 @@ export class Phone {
     this.#locate = locate;
     this.#drafting = new Drafting(drafter);
     this.#drafts = drafter !== null;
+    this.#draftersTokenizer = tokenizer;
     this.#quoter = new Quoter(decode);
     this.#enter(servers, cell);
   }
@@ -69,22 +71,28 @@ export class Phone {
   }
 
   /** A request is new if its seed is drawn here. An app that has just drawn its own may say so. */
-  ask(request, { isNew = false, wording } = {}) {
-    return this.#begin(request, isNew === true || request?.seed === undefined, wording);
+  ask(request, { isNew = false, wording, tokenizer } = {}) {
+    return this.#begin(request, isNew === true || request?.seed === undefined, { wording, tokenizer });
   }
 
   /** For a chat's `saved`. Without its `session` and `cell`, the reply can be found only by asking again. */
-  resume(request, { session, cell, tokens, wording }) {
-    return this.#begin(request, false, wording, { session, cell, tokens });
+  resume(request, { session, cell, tokens, wording, tokenizer }) {
+    return this.#begin(request, false, { wording, tokenizer }, { session, cell, tokens });
   }
 
-  #begin(request, isNew, wording, earlier) {
+  /** A link names its tokenizer once, and the drafter rests while that is not its own. */
+  #begin(request, isNew, { wording, tokenizer = this.#hello.tokenizer }, earlier) {
     if (this.#running) throw new PhoneError("busy", "a phone has one reply at a time, so cancel the last one first");
     const checked = checkRequest(request);
+    if (`${tokenizer}` !== `${this.#hello.tokenizer}`) {
+      this.#hello = { ...this.#hello, tokenizer };
+      this.move({ servers: this.#links.seeds, cell: this.#hello.cell });
+    }
+    const drafting = `${tokenizer}` === `${this.#draftersTokenizer}` ? this.#drafting : new Drafting(null);
     const place = this.#places.of(checked);
     // An app's retry may still call a request new.
     const voucher = new Voucher(isNew && !place.shown, place.terms);
-    this.#session = new Session(checked, () => ++this.#tickets, voucher, this.#drafting, this.#quoter, place, earlier);
+    this.#session = new Session(checked, () => ++this.#tickets, voucher, drafting, this.#quoter, place, earlier);
     this.#session.wording = wording;
     try {
       this.#session.enter(this.#hello.cell, this.#links);

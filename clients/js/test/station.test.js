@@ -10,8 +10,8 @@ import { decode, encode } from "../src/wire.js";
 const published = new Map();
 
 /** The files of a model whose template says only its name. */
-function filesOf(template) {
-  const text = JSON.stringify({ template, opening: "", controls: {}, stop_strings: [], pieces: [] });
+function filesOf(template, pieces = []) {
+  const text = JSON.stringify({ template, opening: "", controls: {}, stop_strings: [], pieces });
   const hash = createHash("sha256").update(text).digest("hex");
   published.set(hash, text);
   return { "text.json": [hash, text.length] };
@@ -310,4 +310,82 @@ test("a cut that is kept from the last chat splits no character", () => {
   blocks.of(turns("<"), []);
   const { prefix, prompt } = blocks.of(turns("🚂"), []);
   assert.ok([...prefix, prompt].every((block) => block.isWellFormed()));
+});
+
+/** Two models spell the same ids otherwise. The cell replies 0, 1 to a phone with one of the tokenizers that it `gives`. */
+function twoTokenizers(t, gives) {
+  const pieces = { 1: ["Next ", "train"], 2: ["Gib", "berish"] };
+  const wordingOf = (number) => ({ template: number, name: number });
+  class WebSocket {
+    constructor(url) {
+      this.url = url;
+      setTimeout(() => this.onopen?.());
+    }
+    send(bytes) {
+      const say = (message) => setTimeout(() => this.onmessage?.({ data: encode(message) }));
+      const { type, ticket, tokenizer, position = 0 } = decode(bytes);
+      const [own, servers] = [Number(this.url.at(-1)), [this.url]];
+      const found = { station: "a", cell: 0, servers, model: `${own}`, tokenizer: own, context_tokens: 0, better: [] };
+      if (type === "Find") say({ type: "Found", ...found, files: filesOf("Hi", pieces[own]), wording: wordingOf(own) });
+      if (type === "Hello") say({ type: "Status", epoch: 1, serving: true, servers, padding: 0 });
+      this.tokenizer ??= tokenizer;
+      if (!ticket) return;
+      const other = { code: "other_model", message: "", wording: wordingOf(gives[0]), servers: [`ws://s${gives[0]}`] };
+      if (!gives.includes(this.tokenizer)) return say({ type: "Error", ticket, ...other });
+      const order = { send_at: 0, step: 0, send_max: 0, draft_max: 0 };
+      say({ type: "Admit", ticket, session: new Uint8Array(12) });
+      say({ type: "Ack", ticket, position, tokens: [0, 1].slice(position), finish: 1, stamp: 0, order });
+    }
+    close() {}
+  }
+  t.mock.method(globalThis, "fetch", async (url) => serve(url));
+  return async (url) => {
+    const client = await connect({ url, token: "ada", WebSocket });
+    t.after(() => client.close());
+    return client;
+  };
+}
+
+async function savedAfterOneToken(client) {
+  const reply = client.chat({ messages: [{ role: "user", content: "Hi" }] });
+  let saved;
+  reply.addEventListener("change", () => reply.tokens.length === 1 && (saved = JSON.stringify(reply.saved)));
+  await reply.whole();
+  return JSON.parse(saved);
+}
+
+test("a client takes the tokenizer that its cell gives, if its server has another", async (t) => {
+  const client = await twoTokenizers(t, [1])("ws://s2");
+  const { content } = await client.chat({ messages: [{ role: "user", content: "Hi" }] }).whole();
+  assert.deepEqual([content, client.model], ["Next train", "1"]);
+});
+
+test("a saved reply is spelled by the model that began it, and the next by the page's", async (t) => {
+  const rider = twoTokenizers(t, [2, 1]);
+  const [saved, client] = [await savedAfterOneToken(await rider("ws://s1")), await rider("ws://s2")];
+  const reply = client.resume(saved);
+  assert.deepEqual([reply.text, reply.draft, reply.saved], ["Next ", "", saved]);
+  assert.equal((await reply.whole()).content, "Next train");
+  assert.equal((await client.chat({ messages: [{ role: "user", content: "Hi" }] }).whole()).content, "Gibberish");
+});
+
+test("a saved reply keeps its text if its tokenizer can no longer be had", async (t) => {
+  const rider = twoTokenizers(t, [2, 1]);
+  const [saved, client] = [await savedAfterOneToken(await rider("ws://s1")), await rider("ws://s2")];
+  fetch.mock.mockImplementation(async () => new Response("Not found"));
+  let reply;
+  await assert.rejects(
+    inNoTime(t, () => (reply = client.resume(saved)).whole()),
+    { code: "unavailable" },
+  );
+  assert.equal(reply.text, "Next ");
+});
+
+test("a reply that was saved without its tokenizer is not spelled before the cell sends it", async (t) => {
+  const rider = twoTokenizers(t, [1]);
+  const { session, cell, ...saved } = await savedAfterOneToken(await rider("ws://s1"));
+  delete saved.request.spelling;
+  const [wrong, right] = [(await rider("ws://s2")).resume(saved), (await rider("ws://s1")).resume(saved)];
+  await assert.rejects(wrong.whole());
+  assert.deepEqual([wrong.text, (await right.whole()).content], ["", "Next train"]);
 });

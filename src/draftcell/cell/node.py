@@ -169,7 +169,8 @@ class Node:
         pilot = self._piloted and resources.model != replace(fleet, pilot=None).model_of(name)
         outdated = resources.model != fleet.model_of(name)
         facts = resources.prefill.engine, verifier.obeys, verifier.context_tokens
-        self.lender.engine = Engine(*facts, pilot, outdated, wording_of(resources.model.name, verifier.text))
+        wording = wording_of(resources.model.name, verifier.text, resources.model.context_tokens)
+        self.lender.engine = Engine(*facts, pilot, outdated, wording)
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""

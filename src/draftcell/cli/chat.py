@@ -66,6 +66,7 @@ def chat(
     async def take_turn(stations: Stations, line: str) -> None:
         while True:
             conversation.text, wording = stations.model.text, stations.model.wording
+            client.use_text(conversation.text)
             turn = Turn(client, conversation.text, notes, seed, temperature, wording)
             try:
                 return await turn.take(conversation, line)

@@ -111,7 +111,7 @@ class Phones:
             context_tokens = model.context_tokens if name == model.name != STAND_IN else None
             with self._unless_elsewhere(number):
                 text = text_of(name)
-                wording = wording_of(model.name, text) if fleet else Wording(template_sum(text))
+                wording = wording_of(model.name, text, model.context_tokens) if fleet else Wording(template_sum(text))
                 self.stations.models[number] = Model(name, text, context_tokens, wording)
 
     def _unless_elsewhere(self, cell: int) -> contextlib.AbstractContextManager[None]:
@@ -133,7 +133,7 @@ class Phones:
                 if (text := texts[key]) is None:
                     advice = "install it here, and name it with --model"
                     raise UserError(printable(f"the fleet's model is {each.model}: {advice}"))
-                wording = wording_of(each.model, text)
+                wording = wording_of(each.model, text, each.context_tokens or 0)
                 self.stations.models[each.cell] = Model(named or each.model, text, each.context_tokens, wording)
         self._published = None if options.drafter else await first.ngrams()
 
@@ -160,8 +160,9 @@ class Phones:
             for model in filter(None, (fleet.model, fleet.pilot.model if fleet.pilot else None) if fleet else ()):
                 if wording_of(model.name, None).fits(wording):
                     text = for_many_users(model.name, None)
-                    if wording_of(model.name, text) == wording:
-                        return Model(model.name, text, model.context_tokens, wording)
+                    if wording_of(model.name, text, wording.context_tokens) == wording:
+                        most = None if model.name == STAND_IN else wording.context_tokens
+                        return Model(model.name, text, most, wording)
         return None
 
     async def _locate(self, cell: int) -> tuple[Sequence[str], int]:

@@ -105,6 +105,7 @@ async def _whole(
     """A full cell is waited for, since riders come first."""
     while True:
         _, text, _, wording = stations.model
+        client.use_text(text)
         prefix, prompt = chat_blocks(text, turns)
         request, settled = Request(prompt, secrets.randbits(63), max_tokens, temperature, (), prefix), ReplyText(text)
         try:

@@ -238,6 +238,7 @@ class Client:
             raise ValueError("the drafter's tokenizer is not the model's")
         self._text, self._template = text, template_sum(text)
         self._in_use = text, self._template  # the text that the app has
+        self._plain: Wording | None = None  # with no wording, a phone with another tokenizer is only denied
         self._clock = RealClock()
         self._patience_s = patience_s
         self._reply: Reply | None = None
@@ -287,6 +288,7 @@ class Client:
         phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s)
         client = phone(found.servers, credential, cell=found.cell, locate=locate)
         client._in_use = own_text, template_sum(own_text)
+        client._plain = None if own_text else Wording()
         return client
 
     @property
@@ -298,6 +300,10 @@ class Client:
         """
         self._in_use = self._text, self._template
         return self._text
+
+    def use_text(self, text: Text | None) -> None:
+        """For later replies, if the caller keeps models' texts itself. None leaves the tokenizer to their wording."""
+        self._text, self._template = text, template_sum(text)
 
     @property
     def primary(self) -> str | None:
@@ -316,14 +322,15 @@ class Client:
         """
         self._check_open()
         text, template = self._in_use
-        own = Wording(template) if template and getattr(text, "wrote_chats", True) else None
+        own = Wording(template) if template and getattr(text, "wrote_chats", True) else self._plain
+        self._phone.use_text(self._text)
         how = self._patience_s, seat_within_s, new, wording or own, None if wording else self._learn
         self._reply = Reply(self._clock, self._phone, self._text, request, *how)
         return self._reply
 
     async def _learn(self, other: OtherModelError) -> None:
         if other.wording.template != self._template and (text := await (await self._find_model(other)).text()):
-            self._text, self._template = text, other.wording.template
+            self.use_text(text)
 
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""

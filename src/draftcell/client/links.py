@@ -192,6 +192,11 @@ class Links:
         reached = sorted((url for url, line in self._lines.items() if line.status), key=lambda url: url not in named)
         return list(dict.fromkeys([*reached, *self.safe(named)]))
 
+    @property
+    def seeds(self) -> list[str]:
+        """The servers that it was given."""
+        return self._seeds
+
     def relocate(self, servers: Sequence[str]) -> None:
         if self.astray and {*servers} - self._failed:
             self._members = self._seeds = list(servers)

@@ -94,6 +94,7 @@ class Phone:
         self._network = network
         self._drafter = drafter
         self._credential = credential
+        self._tokenizer = drafter.tokenizer
         self._drafting = (
             partial(Tree, clock, drafter, Pace())
             if isinstance(drafter, RankedDrafter)
@@ -131,7 +132,9 @@ class Phone:
         place = self._places.of(request := checked_request(request))
         self.denial = None
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), place
-        session = Session(self._clock, self.links, self._drafting, *asking, request, listener, wording)
+        fits = self._drafter.tokenizer == self._tokenizer
+        drafting = self._drafting if fits else partial(Chain, self._clock, NoDrafter(), Pace())
+        session = Session(self._clock, self.links, drafting, *asking, request, listener, wording)
         self._latest = session
         try:
             self.links.need(True)
@@ -141,6 +144,14 @@ class Phone:
             session.stop()
             raise
         return session
+
+    def use_text(self, text: Text | None) -> None:
+        """Between replies. A link names its tokenizer once, and the drafter rests while that is not its own."""
+        if text is not self.quoter.text and self.session is None:
+            self.quoter.text, tokenizer = text, 0 if text is None else text.tokenizer
+            if tokenizer != self._tokenizer:
+                self._tokenizer = tokenizer
+                self.move(self.links.seeds, self.cell)
 
     def _next_ticket(self) -> int:
         self._ticket = self._ticket % LARGEST_COUNT + 1
@@ -201,7 +212,7 @@ class Phone:
 
     def _greet_with(self, token: str) -> None:
         """A token goes to every link that waits, since a slow function may answer only after the asker is gone."""
-        hello = encode(Hello(VERSION, self.cell, token, self._drafter.tokenizer, self.quoter.prefixes.version, True))
+        hello = encode(Hello(VERSION, self.cell, token, self._tokenizer, self.quoter.prefixes.version, True))
         for line in self.links.ungreeted:
             line.greeted, line.prefixes = True, self.quoter.prefixes
             line.link.send(hello)

@@ -35,7 +35,7 @@ class Quoter:
         self.prefixes = NO_PREFIXES
         self.noticeboard = Noticeboard()
         self.earlier: list[Earlier] = []  # the latest first
-        self._text = text
+        self.text = text
 
     def remember(
         self, session: bytes, request: Request, tokens: Sequence[int], erasures: tuple[bytes, ...] = (), at: float = 0.0
@@ -73,7 +73,7 @@ class Quoter:
     def _reply(self, earlier: Earlier) -> str:
         """A quote only saves bytes, so a reply that the tokenizer fails on is left unquoted, and not decoded again."""
         try:
-            return "" if self._text is None else reply_text(self._text, earlier.tokens)
+            return "" if self.text is None else reply_text(self.text, earlier.tokens)
         except Exception:
             self.earlier = [each._replace(tokens=()) if each is earlier else each for each in self.earlier]
             return ""

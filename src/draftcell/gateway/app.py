@@ -53,6 +53,10 @@ ROUTES: dict[str, Kind] = {
 }
 
 
+class TooLongError(Exception):
+    """For the model that the cell was last known to give."""
+
+
 class Asked(NamedTuple):
     body: Body
     request: Request
@@ -93,7 +97,7 @@ class Gateway:
         self._memory = Memory()
         self._metrics = Metrics(pool, ROUTES)
         self._draining = False
-        self._looking: asyncio.Task[None] | None = None
+        self._looking: asyncio.Task[bool] | None = None
         self._under_way: set[asyncio.Future[None]] = set()
 
     @property
@@ -150,7 +154,14 @@ class Gateway:
         self._check_open()
         if not await self._pool.reaches_cell():  # no reason is given, since this route needs no key
             raise UnavailableError("no primary of the cell takes this gateway's phones")
+        if self._cannot_read():
+            await self._look_at_model()
+        if self._cannot_read():
+            raise UnavailableError("the cell gives a model that this gateway cannot read")
         return web.Response(text="ok\n")
+
+    def _cannot_read(self) -> bool:
+        return self._stations is not None and self._stations.unreadable == self._stations.cell
 
     def _holding_text(self) -> list[Client]:
         return [client for pool in self._tiers.values() for client in pool.holding_text()]
@@ -167,27 +178,36 @@ class Gateway:
         self._named(http.match_info["name"], [self._model])
         return web.json_response(self._listing())
 
-    async def _look_at_model(self) -> None:
-        """A cell names its model in answer to a request that fits none. Callers share one look."""
+    def _fit(self, client: Client, model: Model) -> None:
+        """A phone that names no tokenizer is told of the cell's first choice, so a pilot that returns is found."""
+        client.use_text(model.text if model.text.tokenizer == self._first_model.text.tokenizer else None)
+
+    async def _look_at_model(self) -> bool:
+        """A cell names its model in answer to a request that fits none. Callers share one look, which may fail."""
 
         async def ask(client: Client) -> None:
+            self._fit(client, self._model)
             with client.ask(
                 Request("?", secrets.randbits(63), 1), new=True, seat_within_s=0, wording=NO_MODEL
             ) as reply:
                 await reply.admission()
 
-        async def look(stations: Stations) -> None:
+        async def look(stations: Stations) -> bool:
             with contextlib.suppress(TimeoutError, ClientError, ApiError):  # the last word then stands
                 try:
                     await asyncio.wait_for(self._pool.run("", ask), PROBE_S)
                 except OtherModelError as other:
-                    if not other.wording.fits(stations.model.wording):
+                    if not other.wording.fits(stations.wording_of(stations.model)):
                         await stations.follow(other)
+                    stations.unreadable = None
+                    return True
+            return False
 
-        if self._stations is not None and self._stations.load is not None:
-            if self._looking is None or self._looking.done():
-                self._looking = asyncio.create_task(look(self._stations))
-            await asyncio.shield(self._looking)
+        if self._stations is None or self._stations.load is None:
+            return True
+        if self._looking is None or self._looking.done():
+            self._looking = asyncio.create_task(look(self._stations))
+        return await asyncio.shield(self._looking)
 
     def _listing(self) -> dict[str, object]:
         return {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
@@ -211,7 +231,8 @@ class Gateway:
         cell = stations.names.get(asked) if isinstance(asked, str) else asked
         if cell is None or cell not in stations.servers:
             raise bad_field("cell", f"cell {asked} is not in the gateway's fleet file, nor named by --station")
-        if cell not in stations.models or stations.models[cell].text.tokenizer != self._model.text.tokenizer:
+        tokenizers = self._model.text.tokenizer, self._first_model.text.tokenizer
+        if cell not in stations.models or stations.models[cell].text.tokenizer not in tokenizers:
             raise bad_field("cell", f"cell {asked} has a model that this gateway cannot read; start a gateway there")
         if cell != stations.cell:
             stations.cell = cell
@@ -249,6 +270,13 @@ class Gateway:
                 return await answer(models)
             except OtherModelError as other:
                 models = [await stations.follow(other)]
+            except TooLongError as error:
+                if not await self._look_at_model():  # so the cell must judge the prompt
+                    models = [model._replace(context_tokens=None) for model in models]
+                elif stations.model == models[0]:
+                    raise from_objection(str(error)) from None
+                else:
+                    models = [stations.model]
             except ApiError as error:
                 if error.status != HTTPStatus.NOT_FOUND:
                     raise
@@ -302,7 +330,7 @@ class Gateway:
         except SealedError:
             return partial(_unseal, conversation, shared)
         if most is not None and prompt_tokens >= most:
-            raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
+            raise TooLongError(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         request = replace(request, stop=()) if body.structured() else request
         return Asked(body, request, prompt_tokens, shape, names, conversation, model, models[0])
 
@@ -327,6 +355,8 @@ class Gateway:
             call.outcome = OK
 
         new, wording = body.draws_seed(), self._stations.wording_of(model) if self._stations else model.wording
+        if self._stations is not None:
+            self._fit(client, model)
         with client.ask(request, new=new, seat_within_s=SEAT_WITHIN_S, wording=wording) as call.reply:
             # The status is held back until here, so that a refusal is one that the caller's library retries.
             try:

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from draftcell.client import OtherModelError
+from draftcell.client import DeniedError, OtherModelError
 from draftcell.models.text import Text
 from draftcell.protocol.wording import Wording, checksum
 
@@ -31,6 +31,7 @@ class Stations:
     models: dict[int, Model] = field(default_factory=dict)  # by cell, since a pilot's have their own
     load: Callable[[OtherModelError], Awaitable[Model]] | None = None
     known: dict[Wording, Model] = field(default_factory=dict)  # all that a cell has given, and may give again
+    unreadable: int | None = None  # the cell, if it last gave a model that cannot be loaded here
     _loading: dict[Wording, asyncio.Future[Model]] = field(default_factory=dict)
 
     @property
@@ -60,6 +61,10 @@ class Stations:
                 raise other
             if (loading := self._loading.get(wording)) is None or (loading.done() and loading.exception()):
                 loading = self._loading[wording] = asyncio.ensure_future(self.load(other))
-            self.known[wording] = await asyncio.shield(loading)
-        self.models[cell] = self.known[wording]
+            try:
+                self.known[wording] = await asyncio.shield(loading)
+            except DeniedError:
+                self.unreadable = cell
+                raise
+        self.models[cell], self.unreadable = self.known[wording], None
         return self.known[wording]

@@ -4,6 +4,7 @@ import zlib
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
 Checksum = Annotated[int, Meta(ge=0, lt=2**31)]
 
@@ -12,12 +13,13 @@ def checksum(text: str) -> int:
     return 1 + zlib.crc32(text.encode(errors="replace")) % (2**31 - 1)
 
 
-class Wording(Struct, array_like=True, frozen=True, gc=False):
-    """Checksums of a model's chat template and of its name. A 0 is unknown, and fits any."""
+class Wording(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
+    """Checksums of a model's chat template with its tokenizer, and of its name. A 0 is unknown, and fits any."""
 
     template: Checksum = 0
     name: Checksum = 0
+    context_tokens: Annotated[int, Meta(ge=0, lt=2**31)] = 0
 
     def fits(self, other: "Wording | None") -> bool:
-        pairs = () if other is None else ((self.template, other.template), (self.name, other.name))
+        pairs = () if other is None else zip(astuple(self), astuple(other), strict=True)
         return all(ours == theirs or not (ours and theirs) for ours, theirs in pairs)

@@ -16,6 +16,10 @@ const TEXT = "text.json";
 
 const areCounts = (value) => Array.isArray(value) && value.every(isCount);
 
+const areTexts = (value) => Array.isArray(value) && value.every((each) => typeof each === "string");
+const isSpelling = ({ tokenizer, hash, servers, stopStrings, shown }) =>
+  /^\d{1,15}$/.test(tokenizer) && [[hash, shown], servers, stopStrings].every(areTexts) && servers.every(isAddress);
+
 async function textAt(station, patienceMs, closing) {
   demand(station.has(TEXT), `${station.model} publishes no chat template, so ask it through a Phone`);
   return new ModelText(await station.json(TEXT, closing, patienceMs));
@@ -112,16 +116,17 @@ class Client {
   /** Goes on with a reply from its `saved`, in this page or a later one. */
   resume(saved, { signal } = {}) {
     const { tokens, session, cell } = saved ?? {};
-    const { wording, ...request } = saved?.request ?? {};
+    const { wording, spelling, ...request } = saved?.request ?? {};
     const placed = session === undefined || (areCounts(session) && session.length === SESSION_BYTES && isCount(cell));
     const worded = wording === undefined || areCounts([wording?.template, wording?.name]);
     demand(
-      /^\d+$/.test(request.seed) && areCounts(tokens) && placed && worded,
+      /^\d+$/.test(request.seed) && areCounts(tokens) && placed && worded && (!spelling || isSpelling(spelling)),
       "resume takes what a reply's `saved` gave",
     );
-    const earlier = { session: session && Uint8Array.from(session), cell, tokens, wording };
+    const tokenizer = BigInt((spelling ?? this.#textFrom).tokenizer);
+    const earlier = { session: session && Uint8Array.from(session), cell, tokens, wording, tokenizer };
     const reply = this.#phone.resume({ ...request, seed: BigInt(request.seed) }, earlier);
-    return new ChatReply({ reply, text: this.#text, how: { ...saved, wording } }, signal, {
+    return new ChatReply({ reply, ...this.#textFor(spelling), how: { ...saved, wording } }, signal, {
       learn: (other) => this.#learn(other),
     });
   }
@@ -157,7 +162,7 @@ class Client {
     this.#drafter?.close?.();
   }
 
-  /** If not, the cell gives the phone a model that has its tokenizer, or denies it. */
+  /** If not, the cell gives the phone a model that has its tokenizer, or names another. */
   get #fitsStation() {
     return this.#modelAt.tokenizer === this.#textFrom.tokenizer;
   }
@@ -168,8 +173,32 @@ class Client {
 
   #ask(chat) {
     const { request, ...how } = requestOf(chat, this.#text, this.#blocks);
-    const { wording } = this.#textFrom;
-    return { reply: this.#phone.ask(request, { wording }), text: this.#text, how: { ...how, wording } };
+    const { wording, tokenizer } = this.#textFrom;
+    return { reply: this.#phone.ask(request, { wording, tokenizer }), ...this.#ownText(), how: { ...how, wording } };
+  }
+
+  /** A reply saves the `spelling`, by which a later page can read its tokens. */
+  #ownText() {
+    const [from, text] = [this.#textFrom, this.#text];
+    return {
+      text,
+      spelling: { tokenizer: `${from.tokenizer}`, ...from.sourceOf(TEXT), stopStrings: text.stopStrings },
+    };
+  }
+
+  /** The `text` of the model that began a saved reply, or else how to `load` it once the phone has a token. */
+  #textFor(spelling) {
+    const [own, { signal }] = [this.#ownText(), this.#closing];
+    // Release 0.5.0 saved none. A cell sends a reply only to a phone that has its tokenizer.
+    if (!spelling) return { load: async () => own };
+    const { tokenizer, stopStrings } = spelling;
+    if (tokenizer === own.spelling.tokenizer)
+      return { spelling, text: { stopStrings, controls: own.text.controls, piece: (token) => own.text.piece(token) } };
+    const load = async () => {
+      const file = await this.#station.fileFrom(TEXT, spelling, signal, this.#options.patienceMs);
+      return { spelling, text: new ModelText(await new Response(file).json()) };
+    };
+    return { spelling, load };
   }
 
   /** Takes the text of the model that the cell has said it gives, unless the rider moves meanwhile. */

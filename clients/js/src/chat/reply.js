@@ -12,6 +12,9 @@ export class ChatReply extends EventTarget {
   #reply;
   #how;
   #worded;
+  #spelling;
+  /** Gives the model's text, while the reply lacks it. */
+  #load;
   #text;
   #replyText;
   /** A reply that was saved with no session is sent from its start, so these may be ahead of the phone's. */
@@ -37,7 +40,7 @@ export class ChatReply extends EventTarget {
 
   /** The drafter's guess at the text that follows. */
   get draft() {
-    if (!this.#running || this.#reply.tokens.length !== this.#tokens.length) return "";
+    if (!this.#running || this.#load || this.#reply.tokens.length !== this.#tokens.length) return "";
     const guessed = this.#replyText.settled + this.#replyText.preview(this.#reply.draft);
     return this.#readOf(guessed, null).content.slice(this.text.length);
   }
@@ -71,8 +74,9 @@ export class ChatReply extends EventTarget {
   /** Plain JSON, with which `client.resume` goes on after a reload. */
   get saved() {
     const { request, place, tokens } = this.#reply;
+    const spelled = this.#spelling && { spelling: { ...this.#spelling, shown: this.text } };
     const saved = {
-      request: { ...request, seed: `${request.seed}`, ...this.#worded },
+      request: { ...request, seed: `${request.seed}`, ...this.#worded, ...spelled },
       ...this.#how,
       tokens: this.tokens,
     };
@@ -109,15 +113,25 @@ export class ChatReply extends EventTarget {
     return !this.#finish && !this.#error;
   }
 
-  #begin({ reply, text, how: { reading, structured, wording, tokens = [] } }) {
+  #begin({ reply, text, spelling, load, how: { reading, structured, wording, tokens = [] } }) {
     this.#reply = reply;
     this.#how = { reading, structured };
     this.#worded = wording && { wording };
-    this.#text = text;
-    this.#replyText = new ReplyText(text, reply.request.stop);
-    for (const token of tokens) this.#add(token);
-    this.#reread(null);
+    [this.#tokens, this.#spelling, this.#load] = [[...tokens], spelling, load];
+    this.#read = { content: spelling?.shown ?? "", calls: [] };
+    if (text) this.#spell({ text, spelling });
     reply.addEventListener("change", () => this.#changed());
+  }
+
+  #spell({ text, spelling }) {
+    [this.#text, this.#spelling, this.#load] = [text, spelling, null];
+    this.#replyText = new ReplyText(text, this.#reply.request.stop);
+    for (const token of this.#tokens) this.#replyText.add(token);
+    this.#reread(null);
+  }
+
+  #unlessCancelled(work) {
+    return this.#cancelled || Promise.race([work(), new Promise((wake) => (this.#wake = wake))]);
   }
 
   /** Gives the phone's reason for the end. */
@@ -125,8 +139,13 @@ export class ChatReply extends EventTarget {
     try {
       let position = 0;
       for await (const token of this.#reply) {
-        if (position === this.#tokens.length) this.#add(token);
-        if (token !== this.#tokens[position++]) throw notAsSaved();
+        if (token !== (this.#tokens[position] ?? token)) throw notAsSaved();
+        if (this.#load) {
+          const loaded = await this.#unlessCancelled(this.#load);
+          if (this.#cancelled) return "cancelled";
+          this.#spell(loaded);
+        }
+        if (position++ === this.#tokens.length) this.#add(token);
         this.#reread(null);
         if (this.#read.stopped) break;
         this.#changed();
@@ -134,7 +153,7 @@ export class ChatReply extends EventTarget {
       return this.#reply.finish;
     } catch (error) {
       if (error.code !== "other_model" || !error.cause) throw error;
-      if (!this.#cancelled) await Promise.race([learn(error.cause), new Promise((wake) => (this.#wake = wake))]);
+      await this.#unlessCancelled(() => learn(error.cause));
       if (this.#cancelled) return "cancelled";
       if (!ask || writings === WRITINGS) throw error;
       this.#begin(ask());

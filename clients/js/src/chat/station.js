@@ -141,8 +141,17 @@ export class Station {
   /** A file's bytes, from the first server that has it. It is named by its hash, so a browser keeps it for good. */
   async file(name, signal, silentMs) {
     demand(this.has(name), `the station publishes no ${name}: add it to [publish] in the fleet file`);
+    return this.fileFrom(name, this.sourceOf(name), signal, silentMs);
+  }
+
+  sourceOf(name) {
+    return { hash: this.hashOf(name), servers: [...new Set([this.#url, ...this.servers])] };
+  }
+
+  /** The source may be another station's. */
+  fileFrom(name, { hash, servers }, signal, silentMs) {
     const how = { signal, silentMs, patienceMs: this.#patienceMs, quietMs: this.#quietMs };
-    return download(name, this.hashOf(name), [...new Set([this.#url, ...this.servers])], how);
+    return download(name, hash, [...new Set([...noWeaker(servers, [this.#url]), ...this.servers])], how);
   }
 
   async json(name, signal, silentMs) {

@@ -519,7 +519,9 @@ class SessionManager:
             self._hold(connection, resume, now)
             return
         if (engine := self._engines.choose(connection.tokenizer)) is None:
-            if self._engines.given:
+            if self._engines.given and ask.wording is not None:  # so the phone can take another model's text
+                self._send(connection, self._engines.describe(self._engines.given[0], ask.ticket))
+            elif self._engines.given:
                 connection.deny(OTHER_TOKENIZER)
             else:
                 self._refuse(connection, ask.ticket, (RETRY_S, NO_VERIFIER), now)

@@ -22,8 +22,8 @@ DATES = re.compile(rf"\s*({_FIELD}(\s*[^\s\d]{{0,2}}?\s*{_FIELD})+|\d{{4,}}|{_NA
 
 def sum_of(text: Text) -> int:
     if hasattr(text, "template_sum"):
-        return template_sum(text)
-    return checksum(repr([sorted(text.stop_strings), *(_written(text, *chat) for chat in CHATS)]))
+        return checksum(repr([text.tokenizer, template_sum(text)]))
+    return checksum(repr([text.tokenizer, sorted(text.stop_strings), *(_written(text, *chat) for chat in CHATS)]))
 
 
 def _written(text: Text, messages: list[ChatMessage], tools: list[Tool]) -> str:

@@ -73,7 +73,7 @@ class RealText:
         rules = [splitting, self._opening, self._blank, sorted(self.end_tokens), sorted(self.stop_strings)]
         self.digest = sha256(json.dumps(rules, sort_keys=True).encode()).hexdigest()
         chats = [library.chat_template, library.bos_token, library.eos_token, sorted(self.stop_strings)]
-        self.template_sum = checksum(json.dumps(chats, sort_keys=True))
+        self.template_sum = checksum(json.dumps([self.tokenizer, *chats], sort_keys=True))
 
     def chat_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool] = (), checked: bool = True) -> str:
         if not self._library.chat_template:
