@@ -13,7 +13,7 @@ from real_fleet import real_fleet
 from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
 from draftcell.admin.groups import near, needed
-from draftcell.cli import drain, recover, restart, status, upgrade
+from draftcell.cli import drain, recover, restart, status, switch_model, upgrade
 from draftcell.errors import UserError
 from draftcell.lab.cluster import local_cell
 from draftcell.lab.scenario.spec import load_scenario
@@ -170,3 +170,50 @@ def test_a_hub_tells_erase_its_edition_so_that_no_added_server_is_missed(tmp_pat
     with real_fleet(tmp_path, "ab", workers={"a": 2}, start_s=90) as fleet:
         assert fleet.run("apply").returncode == 0
         assert asyncio.run(erase(fleet.settings)) == json.loads(fleet.http("a", "/status")[1])["edition"] != ""
+
+
+@pytest.mark.parametrize("trouble", [{}, {"outdated": True}, {"concerns": [Concern("records", "over its quota")]}])
+def test_an_upgrade_says_to_wait_for_what_only_running_servers_ride_out(monkeypatch, capsys, trouble):
+    Scripted(monkeypatch, upgrade, SERVED | {"s1": replace(SERVED["s1"], **trouble)})
+    with pytest.raises(SystemExit):
+        upgrade.upgrade(without=["s2"], timeout_s=1)
+    assert ("do not restart yet" in capsys.readouterr().out) == bool(trouble)
+
+
+def test_a_drain_that_got_no_answer_does_not_pass_for_one_that_did_nothing(monkeypatch):
+    async def call(method, server, path):
+        raise AbsentError("s1: no answer in time")
+
+    Scripted(monkeypatch, drain, says("s0", "primary") | says("s2", "standby")).call = call
+    with pytest.raises(UserError, match="may drain when it returns"):
+        drain.drain("s1")
+
+
+@pytest.mark.cluster
+def test_a_restart_passes_over_a_drained_server_that_never_had_the_last_runs_order(tmp_path, monkeypatch):
+    async def interrupted(roll, name):
+        raise InterruptedError
+
+    with real_fleet(tmp_path) as fleet:
+        monkeypatch.setattr(restart.Roll, "_order", interrupted)
+        with pytest.raises(InterruptedError):
+            restart.restart("c", fleet=fleet.file)
+        assert fleet.run("drain", "c").returncode == 0
+        assert "passed over c" in fleet.run("restart", "c", within_s=120).stdout
+
+
+@pytest.mark.cluster
+def test_a_change_of_model_is_done_though_a_name_was_revoked_meanwhile(tmp_path, monkeypatch):
+    async def roll(*arguments, **options):
+        code = await restart.roll(*arguments, **options)
+        text = fleet.file.read_text().replace("revoked = []\n", "")
+        fleet.file.write_text(text.replace("\n[", '\nrevoked = ["mallory"]\n[', 1))
+        assert fleet.run("apply").returncode == 0
+        return code
+
+    with real_fleet(tmp_path, secure=True) as fleet:
+        monkeypatch.setattr(switch_model, "roll", roll)
+        fleet.write(replace(fleet.settings, model=replace(fleet.settings.model, seed=77)))
+        with pytest.raises(SystemExit) as exited:
+            switch_model.switch_model(fleet=fleet.file)
+        assert exited.value.code == 0

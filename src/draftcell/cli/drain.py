@@ -4,7 +4,7 @@ import asyncio
 import sys
 import time
 
-from draftcell.admin.client import AdminClient
+from draftcell.admin.client import AbsentError, AdminClient
 from draftcell.admin.groups import needed, neighbours
 from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds, named_server
 from draftcell.editions.current import current_fleet
@@ -54,7 +54,10 @@ async def _needed(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> s
 async def _begin(admin: AdminClient, fleet: Fleet, server: ServerSettings) -> str:
     """Why not, if it may not drain. It looks again afterwards, so that of two drains at once, one sees the other."""
     if not (why := await _needed(admin, fleet, server)):
-        await admin.call("POST", server, "/drain")
+        try:
+            await admin.call("POST", server, "/drain")
+        except AbsentError as error:
+            raise UserError(f"{error}. If it is only paused it may drain when it returns, so check `status`") from None
         if why := await _needed(admin, fleet, server):
             await admin.call("DELETE", server, "/drain")
     return why

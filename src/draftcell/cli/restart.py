@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from draftcell.admin.causes import some
-from draftcell.admin.client import AbsentError, AdminClient, AdminError, answering
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, answering
 from draftcell.admin.groups import cells_of, groups, needed, unready
 from draftcell.admin.overview import overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
@@ -27,6 +27,7 @@ from draftcell.settings import Fleet
 LOOK_EVERY_S = 0.5
 SAY_EVERY_S = 15.0
 ORDER_WITHIN_S = 30.0
+STOPS_WITHIN_S = 3.0  # of being drained, if it had the order. Or else someone has only drained it.
 HOME_WITHIN_S = 20.0  # after which a cell that has yet to return is left to do so by itself
 WHOLE_WITHIN_S = 120.0
 
@@ -112,6 +113,7 @@ class Roll:
         self._without, self._limit_s = without, limit_s
         self._began = time.monotonic()
         self._back: dict[str, int] = {}  # the starts that this run has seen to be whole
+        self._ordered: set[str] = set()  # by this run
 
     async def run(self, chosen: Collection[str], afresh: bool, path: Path | None = None) -> int:
         self._saved = await self._store.read(RESTART)
@@ -142,6 +144,7 @@ class Roll:
             self._say(f"{len(self._back)} restarted, {len(left)} left; now {some(group)}")
             orders = (self._order(name) for name in progress.going)
             for error in filter(None, await asyncio.gather(*orders)):
+                await self._save()
                 raise error
         if kept := self._unchanged():
             raise StoppedError(f"all are done but {some(kept)}: {self._needed[kept[0]]}")
@@ -187,21 +190,28 @@ class Roll:
         return self._up[name].start if name in self._up else None
 
     async def _order(self, name: str) -> AdminError | None:
+        self._ordered.add(name)
         try:
             await self._admin.call("POST", named_server(self._fleet, name), "/restart", ORDER_WITHIN_S)
         except AbsentError:
             pass  # with nothing to drain it may be gone before it has answered
         except AdminError as error:
+            if isinstance(error, RefusedError):
+                del self._progress.going[name]
             return error
         return None
 
     async def _until_whole(self, going: dict[str, int], next_up: Collection[str] = ()) -> None:
         """A drain has a limit of its own, so the time here counts from its end."""
         drained_at = said_at = time.monotonic()
+        idle_since: dict[str, float] = {}
         if going:
             await self._look()
         while True:
             now = time.monotonic()
+            idle = (name for name, start in going.items() if self._start(name) == start and self._up[name].drained)
+            idle_since = {name: idle_since.get(name, now) for name in idle if name not in self._ordered}
+            going = {name: start for name, start in going.items() if now <= idle_since.get(name, now) + STOPS_WITHIN_S}
             old = [name for name, start in going.items() if self._start(name) == start and self._up[name].draining]
             drained_at = now if old else drained_at
             troubles = [f"{name} is draining" for name in old] or list(self._troubles(going, next_up))

@@ -10,7 +10,7 @@ from draftcell.cli.apply import apply_file
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.cli.overdue import leave_word
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll
-from draftcell.editions.current import current_fleet
+from draftcell.editions.current import current_fleet, fleet_in_force
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import Fleet
 
@@ -56,6 +56,9 @@ async def _switch(path: Path, fleet: Fleet, without: list[str], timeout_s: float
             if code := await roll(fleet, outdated, without, timeout_s=timeout_s):
                 return code
             running = await _running(fleet)
+    later = await fleet_in_force(path)  # there may have been another kind of edit since, such as a revocation
+    if (later.model, later.pilot, later.servers) == (fleet.model, fleet.pilot, fleet.servers):
+        fleet, running = later, await _running(later)
     for engine in dict.fromkeys(status.engine for status in running.values() if status.engine):
         print(f"[{engine}] runs on {some([name for name, status in running.items() if status.engine == engine])}")
     done = {name for name, status in running.items() if status.edition == fleet.edition and not status.outdated}

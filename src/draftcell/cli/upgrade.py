@@ -3,7 +3,7 @@
 import asyncio
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from draftcell import __version__
 from draftcell.admin.causes import some
@@ -64,6 +64,14 @@ class Witness:
         self.cells |= {cell.cell for cell in cells if cell.serving and cell.primary in old and not cell.missing}
 
 
+def _hindrances(old: dict[str, ServerStatus]) -> Iterator[str]:
+    """What running servers ride out, and a restart of them all would not."""
+    if storeless := [name for name in old for c in old[name].concerns if (c.cause, c.cell) == ("records", None)]:
+        yield f"the record store fails {some(storeless)} (see `draftcell status`)"
+    if outdated := [name for name, status in old.items() if status.outdated]:
+        yield f"{some(outdated)} would start with another model (run the old release's `draftcell switch-model`)"
+
+
 async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
     """Returns what is left to do."""
     said, witness = "", Witness()
@@ -79,6 +87,7 @@ async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
                 "do not restart yet, as these cells are not served in full": [
                     c.cell for c in unseen if old and old == up
                 ],
+                "do not restart yet": list(_hindrances(old)) if old == up else [],
                 f"to restart on {__version__}": list(old),
                 "to answer, or to name in --without": [name for name in answers if name not in dead | up.keys()],
                 "cells to be served": [f"{c.cell} ({c.note})" for c in cells if not (c.serving or old)],
