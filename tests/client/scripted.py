@@ -21,6 +21,7 @@ def rules(request):
 
 def to_message(named):
     kind = wire.Doubted if "term" in named else getattr(wire, named["type"])
+    kind = wire.NamingAdmit if "cached" in named else kind
     fields = {key: value for key, value in named.items() if key != "type"}
     for key, value in fields.items():
         if key in BINARY_FIELDS and isinstance(value, str):

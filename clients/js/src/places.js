@@ -13,7 +13,7 @@ export class Places {
   /**
    * Its `session`, the `cell` that last admitted it, whether it has been `shown` any token, and the date it was last
    * `servedOn`. `length` and `textHash` are of the most that the app has been given, which it may be `sure` of. The
-   * `terms` are those of a `Voucher`.
+   * `terms` are those of a `Voucher`, and `room` is as an `Admit` gave it.
    */
   of(request) {
     const same = ({ request: other }) => `${other.seed}` === `${request.seed}` && spelled(other) === spelled(request);

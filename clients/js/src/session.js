@@ -171,7 +171,7 @@ export class Session extends EventTarget {
   receive(message, fromPrimary) {
     if (message.ticket !== this.#ticket && message.ticket !== this.#handedTicket) return;
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
-    else if (message.type === "Admit") this.#admit(message.session, fromPrimary);
+    else if (message.type === "Admit") this.#admit(message, fromPrimary);
     else if (!fromPrimary) return;
     else if (message.type === "Wait") this.#wait(message);
     else if (message.type === "Refuse") this.#refuse(message);
@@ -284,7 +284,7 @@ export class Session extends EventTarget {
   }
 
   #resume() {
-    const { session, cell, servedOn } = this.#place;
+    const { session, cell, servedOn, room } = this.#place;
     const { final } = this.chain;
     const waitedMs = this.#id ? performance.now() - this.#progressAt : Math.max(Date.now() - servedOn, 0);
     return {
@@ -296,6 +296,7 @@ export class Session extends EventTarget {
       ...(final.length > 0 && { text_hash: hashOf(final) }),
       ...(this.#proving && { position: this.#place.length, text_hash: this.#place.textHash, trial: true }),
       ...(this.#id && final.length === 0 && cell !== this.#cell && { admitted: true }),
+      ...(room && (this.#proving || final.length > 0) && { room }),
       ...(this.#doubtThere && { vouch_there: this.#vouchTo(...this.#doubtThere) }),
     };
   }
@@ -327,7 +328,8 @@ export class Session extends EventTarget {
     this.#refused = this.wantsSpares = true;
   }
 
-  #admit(session, fromPrimary) {
+  #admit({ session, room }, fromPrimary) {
+    if (room) this.#place.room = room;
     this.#id ??= session;
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
     this.#quotable = true;

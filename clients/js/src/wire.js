@@ -67,7 +67,7 @@ const files = checked("a map of files", (value) => Object.values(value).every(([
 const UPLINK = { share_bytes_s: count, overhead_bytes: count, packed_ms: count };
 const VOUCH = { vouch: count };
 // For fields that were left out, if a later one is there.
-const BLANKS = { text_hash: 0, vouch: 0, wording: null, vouch_there: 0, trial: false };
+const BLANKS = { text_hash: 0, vouch: 0, wording: null, vouch_there: 0, trial: false, admitted: false };
 const WORDING = { wording: wordingOrNil };
 /** An `Ack` at this position is a `Wait`. */
 const NOWHERE = 65535;
@@ -85,6 +85,7 @@ const MESSAGES = [
     { vouch_there: count },
     { trial: bool },
     { admitted: bool },
+    { room: count },
   ],
   [
     3,
@@ -108,7 +109,7 @@ const MESSAGES = [
     { notice: str },
     { prefixes: wide },
   ],
-  [17, "Admit", { ticket: count, session: bin }],
+  [17, "Admit", { ticket: count, session: bin }, { erasures: listOf(bin), cached: count, room: count }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [
     18,
@@ -138,7 +139,7 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 export function encode(message) {
   const { tag, write } = MESSAGES.find(({ type }) => type === message.type);
-  const needsBlanks = ["wording", "marks", "vouch_there", "trial", "admitted"].some((name) => name in message);
+  const needsBlanks = ["wording", "marks", "vouch_there", "trial", "admitted", "room"].some((name) => name in message);
   return encoder.encode([tag, ...write(needsBlanks ? { ...BLANKS, ...message } : message)]);
 }
 

@@ -17,6 +17,7 @@ class Place:
     served_on: float = 0.0  # the date, which also counts time asleep
     length: int = 0  # of the most that the app has been given
     text_hash: int = 0  # of that
+    room: int = 0  # see `NamingAdmit`
     sure: bool = False  # so it is worth vouching for
     terms: Terms = field(default_factory=dict)
 

@@ -271,7 +271,7 @@ class Session:
             wording = None if self.tokens else self._wording  # the first token settles a reply's model
             there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
             resume = Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there)
-            resume.trial = self._proving
+            resume.trial, resume.room = self._proving, self._place.room * (position > 0)
             resume.admitted = self.id is not None and not resume.owed(self._cell)
             data = encode_resume(resume)
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
@@ -305,6 +305,7 @@ class Session:
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
         self._place.served_on, self._doubt_there, self._proving = self._clock.date(), None, False
+        self._place.room = admit.room if isinstance(admit, NamingAdmit) and admit.room else self._place.room
         if by_primary:
             self._answer_by = None
             self._cancel_retry()

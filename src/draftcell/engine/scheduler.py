@@ -29,10 +29,10 @@ from draftcell.sessions.erasures import ID_BYTES, unpack
 from draftcell.sessions.session import Session
 
 
-def _admit(ticket: int, session: Session, cached: int) -> Admit:
+def _admit(ticket: int, session: Session, cached: int, room: int) -> Admit:
     named = tuple(unpack(session.named, ID_BYTES))
-    more = named or session.head.request.circle
-    return NamingAdmit(ticket, session.id, named, cached) if more else Admit(ticket, session.id)
+    more = bool(named or session.head.request.circle)
+    return NamingAdmit(ticket, session.id, named, cached * more, room) if more or room else Admit(ticket, session.id)
 
 
 class CellScheduler:
@@ -85,7 +85,7 @@ class CellScheduler:
             self.deadlines.started(seat.number, excused_s, seat.staff and not session.tokens)
             self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
-        self.outbox.post(connection, _admit(seat.ticket, session, seat.cached))
+        self.outbox.post(connection, _admit(seat.ticket, session, seat.cached, self.placement.room_of(session.id)))
         self._acks.write(seat, order, now, stamp(now))
 
     def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
@@ -110,7 +110,7 @@ class CellScheduler:
         session.rank = self.primary.next_rank(session.rank)
         self.primary.doubt.clear(session)
         self.touch(session)
-        self.outbox.post(connection, _admit(ticket, session, cached))
+        self.outbox.post(connection, _admit(ticket, session, cached, self.placement.room_of(session.id)))
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
         """Send what is saved of a session that can have no turn, and so takes no seat."""

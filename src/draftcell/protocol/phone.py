@@ -170,6 +170,7 @@ class Moving(Vouching, kw_only=True):
     vouch_there: Count = 0  # for the other cell that a `Doubted` named
     trial: bool = False  # the phone will not wait for this text, so no cell need keep its place
     admitted: bool = False  # or else a resume from position 0 that names another cell may be a repeated ask
+    room: Count = 0  # as `Admit` gave it, for a cell in doubt that lacks the reply
 
 
 class Ask(Vouching, tag=1):
@@ -288,10 +289,11 @@ class Admit(Message, tag=17):
 
 
 class NamingAdmit(Admit, tag=17):
-    """Sent only to a phone that has ever been erased, or for a request that has a circle."""
+    """Sent only to a phone that has ever been erased, for a request that has a circle, or if there is a cache."""
 
     erasures: tuple[bytes, ...] = ()  # the ids of those that were known when the session was made, and so spare it
     cached: int = 0  # tokens of the prompt that were not prefilled for this request
+    room: Count = 0  # the most tokens that the session can take of a cache
 
 
 class Ack(Message, tag=18):

@@ -128,6 +128,11 @@ class Placement:
     def holds(self, seat: int, session: Session) -> bool:
         return self.seats.get(session.id) == seat and self.texts[seat].tokens is session.tokens
 
+    def room_of(self, session: bytes) -> int:
+        """The most that its text can take of a cache, or 0."""
+        text = self.texts[self.seats[session]] if self.prefill.needed and session in self.seats else None
+        return self.prefill.budget.most(text) if text else 0
+
     def add(self, seat: int, session: Session, new: bool, now: float, ahead_s: float = 0.0) -> CachedText:
         text = self.prefill.cache.open(session.id, session.head.request, session.tokens, owner(session.head.phone))
         text.prefilled = lambda: self._prefilled.append(seat)

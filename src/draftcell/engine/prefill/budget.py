@@ -31,6 +31,12 @@ class Waiting(NamedTuple):
     until: float
 
 
+class Expected(NamedTuple):
+    tokens: int  # at most
+    told: bool  # by its phone
+    until: float
+
+
 class CacheBudget:
     """Owns the forecast of the cache's peak, and the room that neighbours count on if they fail."""
 
@@ -44,7 +50,7 @@ class CacheBudget:
         self._claims = Claims()
         self._cache = cache
         self.key_tokens = cache.limit / cache.most_keys if cache.most_keys < NO_LIMIT else 0
-        self._expected: dict[str, tuple[int, float]] = {}  # by phone: the most tokens of its text, and until when
+        self._expected: dict[str, Expected] = {}  # by phone
         self._awaited = 0  # the room that is kept for those
         self._line: dict[bytes, Waiting] = {}  # by session
         self._wanted = 0, -inf  # tokens and until when, for a new session here that only those claims keep out
@@ -89,9 +95,12 @@ class CacheBudget:
         self._claims.note(cell, Claim(tokens, *more), now)
         return self._claims.beside(cell)
 
-    def expect(self, phone: str, most: int, until: float) -> None:
-        """Keep room for a reply whose length is not known. That is a phone's word, so newcomers keep their part."""
-        self._expected[phone] = most, until
+    def expect(self, phone: str, most: int, until: float, told: int = 0) -> None:
+        """Keep room for a reply that is not here. Its phone is believed, as it could have asked for as much anew.
+
+        If it has not `told` the size, the `most` is only a guess, so newcomers keep their part.
+        """
+        self._expected[phone] = Expected(min(told or most, most), 0 < told <= NEW_PART * self._cache.whole, until)
 
     def owed(self, but: int, now: float) -> int:
         """To all cells but that one, or to replies that are expected."""
@@ -106,7 +115,7 @@ class CacheBudget:
         return max(tokens, ceil(self.key_tokens))
 
     def too_long(self, text: CachedText) -> bool:
-        return self._most(text) > NEW_PART * self._cache.whole
+        return self.most(text) > NEW_PART * self._cache.whole
 
     def admits(self, text: CachedText, new: bool, heirs_room: float, now: float, since: float = inf) -> bool:
         """`heirs_room` is what the verifiers that would inherit this one's sessions can hold.
@@ -119,7 +128,7 @@ class CacheBudget:
         if new:
             most = min(NEW_PART * self._cache.limit - self._claimed(now), heirs_room)
             limit = most - self._ahead(place)
-        peak = self.peak + self._most(text)
+        peak = self.peak + self.most(text)
         if peak > limit:
             text.live_until, before = inf, text.live_until
             peak = self._forecast(now)[0]
@@ -129,11 +138,11 @@ class CacheBudget:
             self._line.pop(text.entry.key, None)
             return True
         self.refusals += 1
-        if self._most(text) >= self._refused[0] or now > self._refused[1]:
-            self._refused = self._most(text), now + GIVE_UP_S
+        if self.most(text) >= self._refused[0] or now > self._refused[1]:
+            self._refused = self.most(text), now + GIVE_UP_S
         if new and peak <= min(OWN_PART * self._cache.limit, heirs_room):
             self._wanted = peak, now + GIVE_UP_S
-        if new and self._most(text) <= most:
+        if new and self.most(text) <= most:
             self._line[text.entry.key] = Waiting(text.missing() + text.longest, place, now + GIVE_UP_S)
         return False
 
@@ -141,8 +150,11 @@ class CacheBudget:
         self.peak, self.may_grow = self._forecast(now)
         self._line = {key: each for key, each in self._line.items() if each.until > now}
         self._claims.expire(now)
-        self._expected = {phone: each for phone, each in self._expected.items() if each[1] > now}
-        self._awaited = min(sum(tokens for tokens, _ in self._expected.values()), self._most_unowed)
+        self._expected = {phone: each for phone, each in self._expected.items() if each.until > now}
+        guessed = min(sum(each.tokens for each in self._expected.values() if not each.told), self._most_unowed)
+        self._awaited = min(
+            guessed + sum(each.tokens * each.told for each in self._expected.values()), self._cache.whole
+        )
         texts = self._cache.texts
         kept = (text for text in texts if text.rank <= Rank.NEEDED and now >= text.live_until)
         warm = int(sum(max(text.entry.held, self.key_tokens) for text in kept))
@@ -161,7 +173,7 @@ class CacheBudget:
     def _ahead(self, place: tuple[float, float]) -> int:
         return max((each.tokens for each in self._line.values() if each.place < place), default=0)
 
-    def _most(self, text: CachedText) -> int:
+    def most(self, text: CachedText) -> int:
         return max(text.prompt_tokens + text.longest, ceil((1 + len(text.shared)) * self.key_tokens))
 
     def _forecast(self, now: float) -> tuple[int, int]:
