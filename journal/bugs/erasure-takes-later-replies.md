@@ -1,6 +1,6 @@
 # An erasure deleted replies that were asked for after it
 
-State: impossible
+State: partly fixed
 
 Found by: the check of the promises, and a tester of the known limits at 8abbf692
 
@@ -34,17 +34,29 @@ A standby drops its copy as it hears of the erasure, so a spared reply is on one
 
 ## Failovers, restarts and moves
 
-At first only the process that had opened a session could spare it, and only in that term. Now each copy can (`sessions/births.py`).
+At first only the process that had opened a session could spare it, and only in that term. Now the cell that it moves to can, and so can each copy of a finished reply (`sessions/births.py`).
 
-- A server that cannot read the store asks its cell's primary, or its standbys, for their sessions' ages twice a second (`cell/erasures/ages.py`). A move brings the age in `Fetched`.
+- A server that cannot read the store asks its cell's primary, or its standbys, for their finished replies' ages twice a second (`cell/erasures/ages.py`). A move brings the age in `Fetched`.
 - The asker counts an age back from when it asked, so an answer that lay in a socket makes nothing younger.
 - A standby drops the session like any other, and saves it again with the erasure named. I had thought that this needed a new rank. It does not, since no copy without the name survives to meet it.
 
 That costs up to eight small messages a second between a primary and each standby while the store is down, and none otherwise. Putting ages in each write was not built, since every healthy cell would pay for it.
 
-## Why no fix is possible
+My first form (a7940a5a) went by the session's id on every copy, and a tester of the fix broke it twice on real servers:
 
-The erasure still wins where no running process knows both ages.
+- A paused standby spared its 10 tokens of 200, the whole copies were erased, and the short one was served.
+- A rider made the same request before and after the erasure, in two cells. A move gave the earlier text the later one's age, so it survived.
+
+So other copies now go by the hash of a finished text. A primary goes by id only in its own term, takes the older age at a move, and forgets the age when it merges another copy.
+
+## What is left
+
+An unfinished reply is still taken if its primary has changed. A standby cannot tell that its copy is whole, and the others may already have dropped theirs.
+It could keep the text unserved until a census had compared it with notes of what the others dropped. That was not built.
+
+## Where no fix is possible
+
+The erasure must win where no running process knows both ages.
 
 - **Every process that knew the session's age has ended.** That is a power cut, or the primary's death before a standby has found the store gone and asked. A reply before the erasure and a long outage then leave the same bytes as a reply after it and a short one.
 - **The erasure has no age,** since it came from SQLite, or etcd has lost its lease or begun it again. An erasure of a minute ago then reads as one of a second ago.
@@ -52,7 +64,7 @@ The erasure still wins where no running process knows both ages.
 Only dates tell those histories apart, or a phone's word for how long it waited. A wrong one would keep erased text, which cannot be undone, whereas the rider can ask again.
 No wait brings the missing age. Refusing new replies while the store is out of reach would do, and breaks the promise to ride that out.
 
-A copy that has been handed to another cell is never spared, so a rider whose move is under way at that moment must ask again too.
+A copy that has been handed to another cell is never spared, so a rider whose move is under way at that moment must ask again too, and the old cell no longer leads to a reply that was spared.
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 

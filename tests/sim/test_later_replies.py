@@ -116,10 +116,40 @@ def test_of_two_replies_that_moved_during_the_cut_the_later_one_stays():
     assert earlier is None and later is not None and later.tokens.tolist() == shown
 
 
+@pytest.mark.parametrize("cell", [0, 1])
+def test_an_earlier_reply_gains_nothing_from_meeting_a_later_one_to_the_same_request(cell):
+    sim, request = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4), wire.Request(LONG.prompt, LONG.seed, 100)
+    sim.watch.erased.add(name := reply(sim, wire.Ask(1, request)).all(wire.Admit)[0].session)
+    heal = sim.store.cut_off(None)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = sim.world.now
+    sim.run_for(20)
+    Probe(sim, cell=1).ask(request)
+    Probe(sim, cell=cell).resume(request, 0, from_cell=1 - cell)
+    sim.run_for(2)
+    heal()
+    sim.run_for(15)
+    assert not any(each.node.copies[cell].table.get(name) for each in sim.machines.values())
+
+
+def test_a_stale_standby_does_not_spare_the_start_of_a_reply():
+    sim, heal = erased_during_a_cut()
+    sim.watch.erased.add((probe := Probe(sim)).ask(request := wire.Request(LONG.prompt, LONG.seed, 100)))
+    sim.run_for(2)
+    wake = sim.faults.inject("pause", sim.machines["s2"])
+    rejoin = sim.faults.inject("partition", sim.machines["s2"])
+    probe.finish()
+    sim.faults.inject_into("kill", [sim.machines[name] for name in ("s0", "s1", "s3")])()
+    for repair in heal, wake, rejoin:
+        repair()
+        sim.run_for(12)
+    assert stored(sim, request) in (None, probe.tokens())
+
+
 def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
     births = Births(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
     asked, clock.time = births.now(), lambda: 160.0
-    births.hear({b"session": 9.0}, asked)
+    births.begin(b"session", 9.0, asked)
     assert births.age_s(b"session") == 70
 
 

@@ -117,6 +117,7 @@ class Primary:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
         self.membership.close()
         self._held.clear()
+        self._copy.births.end_term()
         self._copy.save([session.piece(0) for session in self.table.touched_since(self.table.clock - 1)])
 
     @property
@@ -203,6 +204,7 @@ class Primary:
         now = self._wrote_at = self._context.clock.time()
         record = self._copy.record = self.membership.record
         barred = self._to_bar()
+        self._copy.births.written(pieces)
         self._streams.write(pieces, record, self._deaf(now), barred, now)
         written = self._copy.save(pieces)
         if release is not None and (piece := self._copy.unsaved(pieces)):
@@ -384,6 +386,7 @@ class Primary:
             self._streams.spread(Adopted([*kept, session.piece(0)], [session]))
 
     def adopted(self, adopted: Adopted) -> None:
+        self._copy.births.merged(adopted.pieces)
         self.write(adopted.pieces)
         self.occupant.adopted(adopted, self._context.clock.time())
 

@@ -3,9 +3,11 @@
 That needs no calendar. A process knows a moment of its own after which a session began, and an erasure comes with how
 long ago it was made, at least. Another process gives a session's age only in answer to a question, and the asker counts
 back from when it asked. So no delay can make a session younger. Nothing is saved, since no clock outlasts a restart.
+
+An id does not tell two replies to one request apart, or a whole copy from a stale one. So only the primary knows an age
+by id, and only until another copy is merged. Every other copy knows it by the hash of the finished text.
 """
 
-from collections.abc import Iterable
 from itertools import takewhile
 from math import inf
 from typing import NamedTuple
@@ -15,9 +17,9 @@ from draftcell.protocol.erasures import MOST_AGES, Moment
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Piece
 from draftcell.sessions.erasures import CLOCK_RATE, ID_BYTES, Erasures, owner, unpack
-from draftcell.sessions.session import Session
+from draftcell.sessions.session import Session, version_of
 
-MOST_BIRTHS = 100 * MAX_SEATS
+MOST_BIRTHS = 200 * MAX_SEATS
 
 
 class Birth(NamedTuple):
@@ -30,50 +32,78 @@ class Births:
     """Owns what one process knows of that, for one cell."""
 
     def __init__(self, clock: Clock) -> None:
-        self._births: dict[bytes, Birth] = {}  # in the order of their numbers
+        self._led: dict[bytes, Birth] = {}  # by id
+        self._finished: dict[bytes, Birth] = {}  # by `_text_key`, and in the order of their numbers
         self._count = 0
         self._clock = clock
 
     def __bool__(self) -> bool:
-        return bool(self._births)
+        return bool(self._led or self._finished)
 
     def now(self) -> Moment:
         return self._clock.time(), self._clock.date()
 
-    def note(self, session: bytes, quoted: Iterable[bytes]) -> None:
-        """It begins now. One that quotes earlier sessions has their text, and so is as old as they are."""
-        self.hear({session: max([0.0, *map(self.age_s, quoted)])}, self.now(), rate=1.0)
+    def begin(self, session: bytes, age_s: float, asked: Moment) -> None:
+        """For the primary. No text of its copy was older than that, at some time since it `asked`."""
+        self._led.pop(session, None)
+        if age_s < inf:
+            self._led[session] = self._birth(age_s, asked)
 
-    def hear(self, ages_s: dict[bytes, float], asked: Moment, rate: float = CLOCK_RATE) -> None:
-        """They were no older than that, at some time since it `asked`."""
-        for session, age_s in ages_s.items():
-            at, date = (moment - age_s / rate for moment in asked)
-            if at > (known.at if (known := self._births.get(session)) else -inf):
+    def written(self, pieces: list[Piece]) -> None:
+        """By the primary."""
+        for piece in pieces:
+            if piece.finish and (birth := self._led.get(piece.session)):
                 self._count += 1
-                self._births.pop(session, None)
-                self._births[session] = Birth(at, date, self._count)
+                self._finished.setdefault(_text_key(piece), birth._replace(number=self._count))
+
+    def merged(self, pieces: list[Piece]) -> None:
+        for piece in pieces:
+            self._led.pop(piece.session, None)
+
+    def end_term(self) -> None:
+        self._led.clear()
 
     def age_s(self, session: bytes) -> float:
-        """At most. The date counts too, since the steady clock stands still while a machine sleeps."""
-        if (birth := self._births.get(session)) is None:
-            return inf
-        return max(self._clock.time() - birth.at, self._clock.date() - birth.date)
+        """Of the primary's copy, at most."""
+        return self._age_s(self._led.get(session))
+
+    def hear(self, ages_s: dict[bytes, float], asked: Moment) -> None:
+        """Take what `after` gave another process, at some time since this one `asked`."""
+        for key, age_s in ages_s.items():
+            self._finished.setdefault(key, self._birth(age_s, asked))
 
     def after(self, count: int) -> tuple[dict[bytes, float], int]:
-        """The next ages for one who has had that many, and how many it has then had."""
-        news = list(takewhile(lambda each: each[1].number > count, reversed(self._births.items())))[::-1][:MOST_AGES]
-        return {session: self.age_s(session) for session, _ in news}, news[-1][1].number if news else self._count
+        """The next finished texts' ages for one who has had that many, and how many it has then had."""
+        news = list(takewhile(lambda each: each[1].number > count, reversed(self._finished.items())))[::-1][:MOST_AGES]
+        return {key: self._age_s(birth) for key, birth in news}, news[-1][1].number if news else self._count
 
     def forget(self, before: float) -> None:
-        births, first = self._births, self._count - MOST_BIRTHS
-        for session, _ in list(takewhile(lambda each: each[1].at < before or each[1].number < first, births.items())):
-            del births[session]
+        def old(entry: tuple[bytes, Birth]) -> bool:
+            return entry[1].at < before or entry[1].number < self._count - MOST_BIRTHS
 
-    def spare(self, erasures: Erasures, phone: str, copy: Session | Piece) -> bool:
+        for births in self._led, self._finished:
+            for key, _ in list(takewhile(old, births.items())):
+                del births[key]
+
+    def spare(self, erasures: Erasures, phone: str, copy: Session | Piece, age_s: float = inf) -> bool:
         """If the session began after all of the erasures that this copy does not name, the copy now names them."""
-        at = self._clock.time() - self.age_s(copy.id if isinstance(copy, Session) else copy.session)
-        unnamed = set(erasures.ids(owner(phone))).difference(unpack(copy.named, ID_BYTES))
+        if copy.finish:
+            age_s = min(age_s, self._age_s(self._finished.get(_text_key(copy))))
+        at, unnamed = self._clock.time() - age_s, {*erasures.ids(owner(phone))} - {*unpack(copy.named, ID_BYTES)}
         if not unnamed or copy.left or any(erasures.made_by.get(owner(phone) + each, inf) >= at for each in unnamed):
             return False
         copy.named = erasures.named(phone)
         return True
+
+    def _birth(self, age_s: float, asked: Moment) -> Birth:
+        self._count += 1
+        return Birth(asked[0] - age_s / CLOCK_RATE, asked[1] - age_s / CLOCK_RATE, self._count)
+
+    def _age_s(self, birth: Birth | None) -> float:
+        """The date counts too, since the steady clock stands still while a machine sleeps."""
+        return max(self._clock.time() - birth.at, self._clock.date() - birth.date) if birth else inf
+
+
+def _text_key(copy: Session | Piece) -> bytes:
+    name, version = (copy.id, copy.version) if isinstance(copy, Session) else (copy.session, version_of(copy))
+    return name + version.text_hash.to_bytes(4)

@@ -1,5 +1,7 @@
 """A primary's part in sparing the sessions that began after an erasure (`sessions.births`)."""
 
+from math import inf
+
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.ports import Clock
 from draftcell.protocol.phone import Ask, Blocks, Compose, Said
@@ -11,11 +13,13 @@ class Births:
         self._scheduler = scheduler
 
     def note(self, session: Session, ask: Ask) -> None:
-        """A request from a gateway's memory has no age."""
+        """One that quotes earlier sessions is as old as they are. One from a gateway's memory has no age."""
         circle, births = ask.request.circle, self._scheduler.primary.table.births
-        if births is not None and not (circle and circle.erasures is not None):
+        if births is not None:
             passages = ask.passages if isinstance(ask, Compose) else []
-            births.note(session.id, (each.session for each in passages if isinstance(each, Blocks | Said)))
+            quoted_s = (births.age_s(each.session) for each in passages if isinstance(each, Blocks | Said))
+            recalled = circle is not None and circle.erasures is not None
+            births.begin(session.id, inf if recalled else max(quoted_s, default=0.0), births.now())
 
     def spare(self, owners: set[bytes]) -> None:
         """Call before those owners' sessions are dropped. A copy that may be short gets no new rank, so it is left."""
@@ -25,7 +29,9 @@ class Births:
         for session in table.owned_by(owners):
             taken = session.rank[0] == primary.membership.record.term
             whole = taken or (primary.occupant.open and primary.doubt.whole(session))
-            if whole and table.births.spare(table.erasures, session.head.phone, session):
+            if whole and table.births.spare(
+                table.erasures, session.head.phone, session, table.births.age_s(session.id)
+            ):
                 session.rank = primary.next_rank(session.rank)
                 table.hold(session.id)
                 self._scheduler.outbox.add_piece(session.piece(0))  # a standby may have dropped its copy already

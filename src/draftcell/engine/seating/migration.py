@@ -180,8 +180,10 @@ class Migrations:
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
         del self._migrations[migration.number], self._by_connection[migration.connection]
-        if fetched.age_s is not None:
-            self._context.copy.births.hear({fetched.session: fetched.age_s}, migration.asked)
+        if fetched.piece is not None:  # it may meet an older reply to the same request here
+            copy, name = self._context.copy, fetched.session
+            ours_s = copy.births.age_s(name) if copy.table.get(name) else 0.0
+            copy.births.begin(name, inf if fetched.age_s is None else max(fetched.age_s, ours_s), migration.asked)
         if not fetched.left:
             migration.connection.origin_missed = None
         return migration
