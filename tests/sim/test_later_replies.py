@@ -7,6 +7,7 @@ from sim.test_erasures_spread import put
 from sim.test_expiry_by_line import QUIET, holders
 from simulated import LONG, Probe, running, stored, target
 
+from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
 from draftcell.sessions.births import Births
 from draftcell.sessions.erasures import owner
@@ -170,3 +171,13 @@ def test_a_later_request_from_a_gateways_memory_goes_too():
     heal()
     sim.run_for(15)
     assert sim.primary().node.copies[0].table.get(name) is None
+
+
+def test_no_age_is_forgotten_while_the_erasure_is_being_read(monkeypatch):
+    (sim, heal), read = erased_during_a_cut(), RecordClient.read_erasures
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    sim.run_for(60)
+    monkeypatch.setattr(RecordClient, "read_erasures", lambda *call: sim.world.after(0.8, lambda: read(*call)))
+    heal()
+    sim.run_for(15)
+    assert stored(sim, LATER) == shown

@@ -31,7 +31,8 @@ class ErasureStore(Records):
 
     def __init__(self, erasures: Erasures, store: RecordsAndErasures, clock: Clock, phase: int) -> None:
         """`phase` differs between servers, so that they do not all do the same work."""
-        self.read_at = self.answered_at = -inf
+        self.read_at = -inf
+        self.answered_at = -inf  # when this server last had all of the store's erasures
         self.failing = False  # its last read did
         self._erasures = erasures
         self._store = store
@@ -50,7 +51,7 @@ class ErasureStore(Records):
         def answered(reading: Reading) -> None:
             self._erasures.add(erasures_in_record(cell, reading.value))
             now, self._sums = self._clock.time(), reading.erasure_sums
-            self._last_sums, self.answered_at, self.failing = self._sums, now, False
+            self._last_sums, self.failing = self._sums, False
             self._held.append(Held(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
             self.tick(now)
 
@@ -74,7 +75,7 @@ class ErasureStore(Records):
 
     def tick(self, now: float) -> None:
         while self._held and (not (unread := self._unread(self._held[0].sums)) or now > self._held[0].until):
-            held = self._held.pop(0)
+            held, self.answered_at = self._held.pop(0), self.answered_at if unread else now
             held.failed("this server is still reading the fleet's erasures") if unread else held.done()
         if now >= self._look_at:
             self.read(0, lambda reading: None, lambda reason: None)
