@@ -24,8 +24,6 @@ from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.phone import Request
 
-POWER_CUT_S = 3.4  # of prefill, that the 5 s leave after the servers' start and a turn
-
 
 class Guard:
     """Owns the latest plan, what admission has since spent of it, and the wish for a planned move."""
@@ -56,7 +54,6 @@ class Guard:
         self._unsure: dict[bytes, float] = {}  # by newcomer: since when its heirs must have been asked for room
         self._places: set[tuple[str, str]] = set()  # see `Room`
         self._unasked = 0  # the room of the newcomers since the last review
-        self._after_a_cut = inf  # further tokens that the pool could prefill in time, if every cache were emptied
         self._crowded_out: list[bytes] = []
         self._too_slow = False  # this verifier, for the failover of even one session that has a whole copy
 
@@ -107,8 +104,6 @@ class Guard:
             return None
         if new and (self.shut(now, more=1) or now < self._resuming_until):
             return Limit.RESUMES if now < self._resuming_until else Limit.FAILOVER
-        if new and self._after_a_cut <= 0:
-            return Limit.FAILOVER
         text, most, staying = prefill.cache.open(session, request), self._room - sum(self._sent), []
         if self._latest is not None:
             survey, plan = self._latest
@@ -130,7 +125,6 @@ class Guard:
             fits = fits or (not new and placement.find_refuge(text, staying))
         if fits and new:
             self._spend(session, text, room, now)
-            self._after_a_cut -= self._tokens(text)
         prefill.close(text, now)
         self._held_at = self._held_at if fits else now
         if not (fits or new):
@@ -329,8 +323,6 @@ class Guard:
         placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
         placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
         self._sent.append(0)
-        part = (len(pool.host) + 1) / max(pool.sessions[pool.staying].sum() + 1, len(pool.host) + 1)
-        self._after_a_cut = part * POWER_CUT_S * pool.rates[pool.staying].sum() - pool.whole.sum()
         self.spreads = pool.spreads or not pool.lenders.any()
         self.roomy = pool.load < 1 / 2 and not around.on_site and self.spreads
         self.level = float(pool.load * ROUND_S * pool.turns_s[HOME]) if placement.invited else inf
