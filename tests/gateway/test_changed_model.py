@@ -1,17 +1,24 @@
 """A reply is labelled by the model that made it, and judged by the limits of the model that the cell gives now."""
 
+import asyncio
+import json
+
 import aiohttp
 import openai
 import pytest
 from client.stub_cell import in_loop
 from gateway.test_as_asked import Foreign
 from gateway.test_gateway import CHAT, serving
+from gateway.test_sharing import gateway
+from model_tools import need_models, save_tiny_model
+from real_fleet import real_fleet, until
 
-from draftcell.client import DeniedError
+from draftcell.client import Client, DeniedError, OtherModelError, Request
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.standin.words import Words
 from draftcell.protocol.phone import OTHER_MODEL, Ask, Hello, OtherModel, session_id
 from draftcell.protocol.wording import Wording
+from draftcell.settings import ModelSettings, PilotSettings
 
 ANY = CHAT | {"model": "any"}
 
@@ -91,3 +98,34 @@ async def test_a_gateway_is_not_healthy_while_it_cannot_read_its_cells_model():
         assert (await http.get(health)).status == 503
         cell.answer = Giving(cell, Wording(2, 2, 100))
         assert (await http.get(health)).status == 200
+
+
+@pytest.mark.models
+@pytest.mark.cluster
+def test_clients_follow_a_pilot_with_another_tokenizer_as_it_loses_a_server_and_gets_it_back(tmp_path, monkeypatch):
+    def text_by(model, url):
+        with openai.OpenAI(base_url=url, api_key="unused", max_retries=10) as sdk:
+            answer = sdk.completions.create(model="any", prompt="Trains?", max_tokens=9)
+            return answer.model == model.name and answer.choices[0].text
+
+    async def app(url):
+        async with await Client.connect(url, "a", "ada") as client:
+            with pytest.raises(OtherModelError):
+                await client.ask(Request("Trains?", 1, 9)).admission()
+            return "".join([piece async for piece in client.ask(Request("Trains?", 1, 9)).text()])
+
+    need_models()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    usual, pilot = (ModelSettings(name=save_tiny_model(tmp_path / name), threads=1) for name in ("usual", "pilot"))
+    rules = json.loads((file := tmp_path / "pilot" / "tokenizer.json").read_text())
+    words = sorted(vocab := rules["model"]["vocab"], key=vocab.get)
+    rules["model"]["vocab"] = {word: number for number, word in enumerate(words[:2] + words[:1:-1])}
+    file.write_text(json.dumps(rules))
+    piloted = PilotSettings(stations=("a",), model=pilot)
+    with real_fleet(tmp_path, "abcd", start_s=300, model=usual, pilot=piloted) as fleet, gateway(fleet) as running:
+        pilots = until(lambda: text_by(pilot, running), 60)
+        fleet.kill("b")
+        usuals = until(lambda: text_by(usual, running), 60)
+        assert asyncio.run(app(f"http://127.0.0.1:{fleet.settings.server('a').port}")) == usuals != pilots
+        fleet.start("b")
+        assert until(lambda: text_by(pilot, running), 300) == pilots
