@@ -11,8 +11,6 @@ from draftcell.protocol.peer import Wait, encode
 from draftcell.sessions import waits
 from draftcell.sessions.lines import CLOSED
 
-OVER_HALF = pytest.mark.xfail(strict=True, raises=LateError, reason="no-cache-after-a-doubt.md")
-
 
 def test_a_copy_from_six_recoveries_ago_does_not_come_back_for_a_request_that_came_too_late():
     history = Doubted()
@@ -68,8 +66,8 @@ def test_a_reply_that_waited_out_a_doubt_goes_on_although_newcomers_would_fill_t
     sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
 
 
-@pytest.mark.parametrize("prompt_bytes", [4000, pytest.param(9000, marks=OVER_HALF)])
-def test_so_does_one_that_only_the_missing_server_has(prompt_bytes):
+@pytest.mark.parametrize(("prompt_bytes", "another_fits"), [(4000, True), (9000, False)])
+def test_so_does_one_that_only_the_missing_server_has(prompt_bytes, another_fits):
     old = {"count": 1, "prompt_bytes": prompt_bytes, "reply_tokens": 1000}
     new = {"cell": 0, "count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}
     sim = fleet({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 0.1, "cache_tokens": 4000}, old, new)
@@ -79,9 +77,15 @@ def test_so_does_one_that_only_the_missing_server_has(prompt_bytes):
         sim.faults.inject("wipe", sim.machines[name])()
         start()
     sim.run_to(20)
-    assert sim.record(0).unmerged and flowing(sim) - {0}
+    assert sim.record(0).unmerged and (flowing(sim) - {0} or not another_fits)
     starts[2]()
     sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="no-cache-after-a-doubt.md")
+def test_even_if_its_phone_does_not_say_how_long_it_is(monkeypatch):
+    monkeypatch.setattr("draftcell.engine.lending.placement.Placement.room_of", lambda *_: 0)
+    test_so_does_one_that_only_the_missing_server_has(9000, False)
 
 
 def test_two_workers_that_each_keep_room_for_such_a_reply_leave_newcomers_their_part(monkeypatch):

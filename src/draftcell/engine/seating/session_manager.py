@@ -676,8 +676,8 @@ class SessionManager:
         """A reply that waits in doubt keeps its seat and cache while its phone asks, or newcomers would take them."""
         seats, placement, session = self._seats, self._scheduler.placement, self._table.owned(phone, resume.session)
         if session is None and resume.position:  # only the missing server may have it
-            self._admission.expect(phone, now + PROMISED_RESUME_S)
-            self._prefill.budget.expect(phone, self._scheduler.verifier.context_tokens, now + PROMISED_RESUME_S)
+            self._admission.expect(phone, until := now + PROMISED_RESUME_S)
+            self._prefill.budget.expect(phone, self._scheduler.verifier.context_tokens, until, resume.room)
         if session is None or session.finish or session.left or not session.tokens:
             return
         if phone not in seats.by_phone:
