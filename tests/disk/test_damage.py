@@ -27,6 +27,7 @@ from folders import (
     take,
     used,
 )
+from msgspec.structs import replace
 
 from draftcell.disk import cell_files, frames
 from draftcell.disk.folder import DataFolder
@@ -78,9 +79,9 @@ def test_a_bad_bit_costs_one_session_whose_text_goes_and_the_copy_can_be_made_wh
 
 
 def test_a_session_that_the_log_still_has_is_not_lost_with_its_frame_in_the_archive(tmp_path):
-    fill(tmp_path, RESTING + RUNNING)
+    fill(tmp_path, pieces := [replace(each, touched=0) for each in RESTING + RUNNING])  # a log lasts one span
     spoil(tmp_path)
-    assert started(tmp_path)[:2] == started(tmp_path)[:2] == (ALL, False)
+    assert started(tmp_path)[:2] == started(tmp_path)[:2] == (by_id(pieces), False)
 
 
 def test_a_start_writes_nothing_to_take_the_sound_sessions(path):
