@@ -48,6 +48,7 @@ My first form (a7940a5a) went by the session's id on every copy, and a tester of
 - A rider made the same request before and after the erasure, in two cells. A move gave the earlier text the later one's age, so it survived.
 
 So other copies now go by the hash of a finished text. A primary goes by id only in its own term, takes the older age at a move, and forgets the age when it merges another copy.
+The same tester saw ages forgotten at the store's first answer, before its erasures had been read. They are now kept until then.
 
 ## What is left
 
@@ -68,4 +69,4 @@ A copy that has been handed to another cell is never spared, so a rider whose mo
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 
-The test of a power cut is expected to fail.
+The tests of an unfinished reply and of a power cut are expected to fail.

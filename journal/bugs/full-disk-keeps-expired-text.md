@@ -32,6 +32,7 @@ That left a copy's earlier sessions until its last had expired. Deleting a file 
 A tester had seen a running standby keep its copy for five retentions, and I had blamed a stream that never ended. In the simulator the stream does end, and the copy stayed only with the store down. The question is asked in either case.
 
 A start before there is room reports the deleted segment as missing, and that copy is not whole. Its live sessions are all there.
+And in a line's first retention, the log no longer keeps a spare of a damaged frame for over a span.
 
 ## What is left
 

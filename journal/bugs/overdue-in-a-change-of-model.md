@@ -12,6 +12,7 @@ In the fleet `models`, a primary that had never changed still held a session whi
 
 The changes of model had no part in it. A primary that found that it had been paused, or that its clock had jumped, skipped that time twice: once for the pause, and once for not serving.
 The second skip threw away the part of a second that had been served before. Three jumps cost this cell 1.5 s. With a pause in every second, nothing would ever have expired.
+Seed 101001551 of `first` had that cause too.
 
 I first guessed at a seat that went on stamping the session, and then at the primary's broken links.
 

@@ -1,6 +1,6 @@
 # An upgrade with 100,000 saved replies takes over 5 s
 
-State: partly fixed; the conversion is quicker, but the reply was still late on shared cores
+State: partly fixed; it keeps the 5 s on four cores, but its time grows with the archive
 
 Found by: a tester of the operator's tools, at 8abbf692
 
@@ -19,7 +19,9 @@ Reading each old file in one call, and making one origin for each second, saved 
 
 The tester's case took 10.7 s before, and 6.1 and 6.3 s after. Two servers and etcd shared three cores with much other work, and a plain restart took 1.5 s. It was not run on a quiet machine.
 
-The conversion now holds one old file and every session's id in memory. Its time still grows with the archive.
+## What it cost
+
+The conversion now holds one old file and every session's id in memory.
 
 ## What is left to try
 
@@ -32,4 +34,6 @@ The conversion now holds one old file and every session's id in memory. Its time
 
 ## The latest runs
 
-With 100,000 replies, riders resumed after 8.3 s on three cores that two other fleets shared, and after 4.8 s on six. That leaves no slack, so the bug stays open.
+With 100,000 replies, riders resumed after 8.3 s on three cores that two other fleets shared, and after 4.8 s on six. A later run on four took 4.1 s, against 1.3 s for a plain restart, while the machine's 32 cores had a load of 48.
+
+Converting that folder took 2.5 s of CPU, so about 135,000 replies would use up the 5 s. Turning the garbage collector off saved 0.16 s, and was not kept. No function has over a tenth of the profile.

@@ -35,8 +35,13 @@ Another program in the same etcd also loses history that is over 50,000 revision
 An erasure and a closed line are still kept for good, since a disk of any age may return with text that they cover. A cell that recovered every minute for a year would spend over a second of each second on its lines.
 Forgetting the oldest would let such a disk's text live for one more retention, so I built no bound.
 
+## Why no fix is possible
+
 No exact bound exists. A returning disk's text must go if its line was closed, and [must stay](../histories-that-never-met.md#what-no-design-can-do) if the cell never met that line. Ids are drawn, since a restored fleet would count the same numbers again.
 So after n recoveries a cell must tell which n of 2^33 ids it closed, which takes at least n x (33 - log2 n) bits: 22 kB for a year of one an hour. Erasures are alike.
+No wait brings back a forgotten id, and refusing an old disk could lose the last copy.
+
+That covers the bytes. The work of each second could pass over closed lines, which was not built: a year of hourly recoveries costs 1 to 3% of a core.
 
 ## The tests
 

@@ -177,7 +177,18 @@ def test_no_age_is_forgotten_while_the_erasure_is_being_read(monkeypatch):
     (sim, heal), read = erased_during_a_cut(), RecordClient.read_erasures
     shown = reply(sim, wire.Ask(1, LATER)).tokens()
     sim.run_for(60)
-    monkeypatch.setattr(RecordClient, "read_erasures", lambda *call: sim.world.after(0.8, lambda: read(*call)))
+    monkeypatch.setattr(RecordClient, "read_erasures", lambda *call: sim.world.after(6, lambda: read(*call)))
     heal()
     sim.run_for(15)
     assert stored(sim, LATER) == shown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
+def test_an_unfinished_later_reply_is_spared_although_its_primary_has_restarted():
+    sim, heal = erased_during_a_cut()
+    sim.watch.erased.add(Probe(sim).ask(LONG))
+    sim.run_for(3)
+    sim.faults.inject("kill")()
+    heal()
+    sim.run_for(15)
+    assert holders(sim, LONG)

@@ -4,6 +4,8 @@ import pytest
 from sim.test_forgotten_epoch import set_dates
 from sim.test_scripted_histories import SESSION, History
 
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="wavering-engine-under-wrong-dates.md")
+
 
 def with_two_texts_of_which_the_first_moved(both):
     """Returns the history. The first text has the later dates, and the rider has the second."""
@@ -27,7 +29,7 @@ def with_two_texts_of_which_the_first_moved(both):
 
 
 @pytest.mark.parametrize("cell", [0, 1])
-@pytest.mark.parametrize("both", [True])
+@pytest.mark.parametrize("both", [True, pytest.param(False, marks=FORGOTTEN)])
 def test_a_phone_goes_on_with_its_text_of_a_reply_that_has_moved(both, cell):
     history = with_two_texts_of_which_the_first_moved(both)
     shown = len(history.text)
