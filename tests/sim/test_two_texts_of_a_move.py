@@ -1,8 +1,14 @@
 """A restore under wrong dates has left two texts of a reply that moved between cells."""
 
+from array import array
+
 import pytest
 from sim.test_forgotten_epoch import set_dates
 from sim.test_scripted_histories import SESSION, History
+from simulated import LONG, Probe, stored
+
+from draftcell.protocol import phone as wire
+from draftcell.sessions.running_hash import hash_of
 
 FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="wavering-engine-under-wrong-dates.md")
 
@@ -28,10 +34,19 @@ def with_two_texts_of_which_the_first_moved(both):
     return history
 
 
-@pytest.mark.parametrize("cell", [0, 1])
-@pytest.mark.parametrize("both", [True, pytest.param(False, marks=FORGOTTEN)])
+@pytest.mark.parametrize(("both", "cell"), [(True, 0), (True, 1), pytest.param(False, 1, marks=FORGOTTEN)])
 def test_a_phone_goes_on_with_its_text_of_a_reply_that_has_moved(both, cell):
     history = with_two_texts_of_which_the_first_moved(both)
     shown = len(history.text)
     assert history.ask(2, cell, from_cell=0) == [] and len(history.text) > shown
     history.assert_kept(cell)
+
+
+def test_a_text_that_a_move_may_have_replaced_comes_back_only_for_a_request_that_is_repeated():
+    history = with_two_texts_of_which_the_first_moved(both=False)
+    sim, text, probe = history.sim, history.text, Probe(history.sim)
+    for repeated in False, True:
+        probe.send(wire.Resume(1, SESSION, len(text), text_hash=hash_of(array("I", text))))
+        sim.run_for(1)
+        assert (stored(sim, LONG)[: len(text)] == text) == repeated
+    assert probe.tokens() and not probe.all(wire.Error)

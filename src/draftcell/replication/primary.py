@@ -374,16 +374,23 @@ class Primary:
             if session and session.rank[0] > record.dated and lines.line_of(session.touched) == self.table.line:
                 session.rank = self.next_rank(piece.rank)
 
-    def reinstate(self, phone: str, resume: Resume) -> None:
-        """If the phone has a text that lost a merge, that changes places with the winner."""
+    def reinstate(self, phone: str, resume: Resume, current: Callable[[], bool] = bool) -> bool:
+        """If the phone has a text that lost a merge, that changes places with the winner.
+
+        False if a move may have replaced that text, and the request is not known to be `current`.
+        """
         table = self.table
         if (session := table.owned(phone, resume.session)) is None or not self.doubt.whole(session):
-            return
+            return True
         if (loser := other_texts.named_by(table, resume, session)) is not None:
+            if loser.moves != session.moves and not current():
+                return False
+            moves = max(loser.moves, session.moves)
             self.occupant.flush()
             kept, rank = other_texts.set_aside(table, session.piece(0)), self.next_rank(max(session.rank, loser.rank))
-            table.merge(replace(loser.piece(0), session=session.id, touched=table.clock, rank=rank))
+            table.merge(replace(loser.piece(0), session=session.id, touched=table.clock, rank=rank, moves=moves))
             self._streams.spread(Adopted([*kept, session.piece(0)], [session]))
+        return True
 
     def adopted(self, adopted: Adopted) -> None:
         self._copy.births.merged(adopted.pieces)

@@ -3,7 +3,7 @@
 Ranks keep the text that was shown last, unless an epoch was forgotten under a wrong date, or a release before 0.5.0
 stored both. Only the phone can tell then. So a loser is saved as a session under a longer id, which no phone can name,
 and expires or is erased as it would have been. A resume whose hash it matches brings it back.
-A move may have replaced a text, so only two that have moved equally often change places.
+A move may have replaced a text, and a late message may name that. So the phone must then repeat its request.
 """
 
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ def named_by(table: Table, resume: Resume, session: Session) -> Session | None:
         return None
     if session.begins_with(resume.position, resume.text_hash):
         return None
-    losers = (each for each in map(table.get, _names(session.id)) if each and each.moves == session.moves)
+    losers = filter(None, map(table.get, _names(session.id)))
     return next((each for each in losers if each.begins_with(resume.position, resume.text_hash)), None)
 
 

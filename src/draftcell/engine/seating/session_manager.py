@@ -585,7 +585,10 @@ class SessionManager:
         if not self.ready:
             self._unread[connection] = partial(self._resume, connection, resume, anew=anew, gone_there=gone_there)
             return
-        self._scheduler.primary.reinstate(connection.phone, resume)
+        current = partial(self._contests.current, connection, resume.session)
+        if not self._scheduler.primary.reinstate(connection.phone, resume, current):
+            self._send(connection, Wait(resume.ticket, reason=MAYBE_LATE))
+            return
         session = self._composer.owned(connection.phone, resume.session)
         if gone_there and session is not None and (session.left or not session.moves):
             session = None
