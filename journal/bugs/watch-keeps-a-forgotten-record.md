@@ -24,9 +24,16 @@ while the later epoch goes on. So it still asked for the members of epoch 6. If 
 
 ## The fix
 
-The watch ignores an older record only while a process that the latest one names is running, or a disk holds a later one. Otherwise it judges by the older record, and at once checks
+The watch ignores an older record only while the latest one's primary is running, or a disk holds a later one. Otherwise it judges by the older record, and at once checks
 that its members have every token that was ever shown (`lab/sim/watch.py`). With that, the seed passes at 81bb549 with the same faults. The server did not change.
 
 ## The tests
 
 `tests/sim/test_forgotten_epochs.py` puts the store and six disks back. One test gets the false alarm from the old watch. The other plants an ack that skips both standbys of the new record, and the watch names them.
+
+## A second form
+
+At first any running member kept the later record in force. In seed 101001384 (`hub`, at f6f69d26) a standby's claim landed, its process died before it knew, and the store was restored. The old primary rightly went on, but was judged by that claim, which listed it.
+No ack can come under a record that no disk holds, so only the claim's own primary now counts. The last test has both the false alarm and a planted skip.
+
+That seed had first crashed the simulator, which looked up a listed server that an edit had yet to start. Neither fix costs the product anything.

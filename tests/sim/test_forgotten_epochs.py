@@ -46,3 +46,27 @@ def test_an_ack_that_skips_the_standbys_of_that_record_is_caught(monkeypatch):
         sim.faults.full_disk(standby)
     with pytest.raises(ViolationError, match=f"the listed {standbys[0].name} and {standbys[1].name} has not synced"):
         Probe(sim).ask(LONG)
+
+
+@pytest.mark.parametrize("skipping", [False, True])
+def test_a_claim_that_died_with_its_process_and_the_store_is_not_judged_by(monkeypatch, skipping):
+    sim = running({"count": 2}, servers=8, for_s=5)
+    values, first = dict(sim.store.values), sim.record(0)
+    wake = sim.faults.inject("pause")
+    sim.run_until(lambda: sim.record(0).epoch > first.epoch, 5, "a claim to land", step_s=0.0001)
+    sim.faults.inject("kill")
+    sim.store.restore(values)
+    wake()
+    sim.run_for(3)
+    sim.faults.inject("kill", sim.members()[1])
+    sim.run_for(3)
+    sim.faults.inject("kill", sim.members()[1])
+    sim.run_for(3)
+    assert sim.serving() and sim.record(0).primary == first.primary
+    if skipping:
+        monkeypatch.setattr(quorum, "_least", lambda followers, _: max(each.confirmed for each in followers.values()))
+        sim.faults.etcd_down()
+        for standby in sim.members()[1:]:
+            sim.faults.full_disk(standby)
+        with pytest.raises(ViolationError, match="has not synced"):
+            sim.run_for(3)

@@ -144,7 +144,7 @@ class Cluster:
 
     def members(self, cell: int = 0) -> list[Machine]:
         record = self.record(cell)
-        return [self.machines[name] for name in record.names] if record else []
+        return [self.machines[name] for name in record.names if name in self.machines] if record else []
 
     def serving(self, cell: int = 0) -> bool:
         status = self.primary(cell).status(cell) if self.record(cell) else None

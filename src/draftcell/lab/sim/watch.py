@@ -295,9 +295,8 @@ class Watch:
         return not any(each.epoch >= record.epoch and each.primary != record.primary for each in on_disks)
 
     def _outdated(self, cell: int, record: Record, latest: Record) -> bool:
-        """A process or a disk may know of a later record. If none can, this one is all that the cell has to go by."""
-        running = not self._running().isdisjoint((latest.primary, *latest.backers))
-        return running or any(each.newer_than(record) for each in self._on_disks(cell))
+        """A later epoch may be serving, or have served. If not, this record is all that the cell has to go by."""
+        return latest.primary in self._running() or any(each.newer_than(record) for each in self._on_disks(cell))
 
     def _running(self) -> set[Member]:
         return {member for machine in self._cluster.machines.values() for member in machine.members}
