@@ -74,15 +74,22 @@ def test_a_worker_does_not_blame_the_machine_for_its_servers_own_work(crowded, s
 )
 def test_a_hubs_cell_seats_what_its_heirs_could_resume(heirs, seats):
     cpu = HeirsCpu()
-    cpu.tick(0.1, heirs)
+    cpu.tick(0.1, heirs, 0)
     assert cpu.seats == seats
 
 
 def test_one_stall_of_the_heirs_takes_little_of_that():
     cpu = HeirsCpu()
     for turns_s in 4000, 0:
-        cpu.tick(0.1, [Heir(turns_s, 0, 1)])
+        cpu.tick(0.1, [Heir(turns_s, 0, 1)], 400)
     assert 350 < cpu.seats < 400
+
+
+def test_a_crowd_cannot_fill_the_seats_that_the_heirs_had_cpu_for_a_moment_ago():
+    cpu = HeirsCpu()
+    for turns_s in 4000, 100:
+        cpu.tick(0.1, [Heir(turns_s, 0, 1)], 20)
+    assert cpu.seats == 30
 
 
 def test_a_rush_of_hellos_leaves_time_for_other_work_and_loses_none_of_its_own():

@@ -117,3 +117,17 @@ def test_a_planned_move_counts_the_successors_own_round(case, own, every, their_
 def test_a_planned_move_counts_the_last_turn_on_a_full_helper(guests, fits):
     own = Plight(guests, 0.6, load=Load(2, 0.1), hosts=[Load(2, 0.1, guests, 24)])
     assert timely(own, 1.3, overdue=True) == fits
+
+
+@pytest.mark.parametrize(
+    ("case", "wait_s", "may_pass", "moves"),
+    [
+        ("the move fits", 1.4, True, True),
+        ("only staying can be in time", 1.7, True, False),
+        ("staying cannot be either", 1.7, False, True),
+        ("staying has been late", 2.1, True, True),
+    ],
+)
+def test_a_primary_that_is_short_of_cpu_makes_no_move_that_would_itself_be_late(case, wait_s, may_pass, moves):
+    own = Plight(100, wait_s, 1.5, 1.5, may_pass=may_pass)
+    assert should_move(own, Condition(True, False, 0, 100, 100, resumes_s=0.2), False, False) == moves, case

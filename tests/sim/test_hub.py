@@ -135,7 +135,7 @@ def test_an_idle_worker_counts_on_the_part_of_a_cell_that_waits_to_move_to_it_an
 
 
 STILL_LATE = pytest.mark.xfail(strict=True, raises=LateError, reason="late-waits-after-a-hubs-crash.md")
-SLOWEST_HEIRS = [pytest.param(call_s, 60, marks=STILL_LATE) for call_s in (40e-6, 60e-6)]
+SLOWEST_HEIRS = [(40e-6, 60), pytest.param(60e-6, 60, marks=STILL_LATE)]
 
 
 @pytest.mark.parametrize(("call_s", "count"), [(20e-6, 150), (30e-6, 100), *SLOWEST_HEIRS])

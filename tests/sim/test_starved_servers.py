@@ -39,7 +39,6 @@ def test_a_server_that_has_seated_all_it_would_rides_out_the_loss_of_two_thirds_
     assert epochs(sim) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=LATE, reason="planned-moves-over-budget.md")
 def test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_riders():
     sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=3)
     for machine in sim.members()[1:]:
@@ -58,10 +57,7 @@ def test_they_do_so_when_it_loses_still_more_at_once():
         sim.conclude()
 
 
-ALL_STARVED = pytest.mark.xfail(strict=True, raises=LATE, reason="hub-on-two-cores.md")
-
-
-@pytest.mark.parametrize("names", [["s0"], pytest.param(["s0", "s1", "s2"], marks=ALL_STARVED)])
+@pytest.mark.parametrize("names", [["s0"], ["s0", "s1", "s2"]])
 def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them(names):
     riders, hub = {"count": 60, "cells": 2, "reply_tokens": 3000}, {"server": 0, "cells": [0, 1]}
     sim = running(riders, stations=[hub], fixed_ms=30, hardware=SOUND, for_s=2)

@@ -12,7 +12,7 @@ from draftcell.cell.handover.handover import SWAMPED, UNREACHED, UNSHAPED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.service import Resources, Service
-from draftcell.control.estimates.cpu import ARRIVAL
+from draftcell.control.estimates.cpu import ARRIVAL, ResumeCost
 from draftcell.engine.lending.placement import Cached
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating.connections import PhoneConnection
@@ -72,6 +72,7 @@ class Cell:
         self._rates = Rates(settings)
         self._beat: deque[PhoneConnection] = deque()  # those still to be looked at in this round of heartbeats
         self._beat_at = self._beat_ends_at = 0.0
+        self._resume_cost = ResumeCost()
 
     def close(self) -> None:
         self.replica.close()
@@ -168,8 +169,8 @@ class Cell:
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
         cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
         unfit, leaving = resources.stuck and self.service is None, resources.stuck and self.service is not None
-        unshaped = now < self.unshaped_at + rule.UNSHAPED_S
-        return Condition(healthy and not unfit, resources.draining or leaving, *load, leads, *settings, *cpu, unshaped)
+        move = now < self.unshaped_at + rule.UNSHAPED_S, self._resume_cost.rider_s * len(self.connections)
+        return Condition(healthy and not unfit, resources.draining or leaving, *load, leads, *settings, *cpu, *move)
 
     def _inheriting(self) -> bool:
         taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))
@@ -436,9 +437,12 @@ class Cell:
         self._beat_at = min(now + HEARTBEAT_S, self._beat_ends_at)
         # A late process's rounds are long. Phones that missed two would ask for relays, which cost it far more.
         punctual = self._resources.stalls.late_s < HEARTBEAT_S
-        for _ in range(math.ceil(len(self._beat) / max((self._beat_ends_at - now) / HEARTBEAT_S, 1))):
+        visits = math.ceil(len(self._beat) / max((self._beat_ends_at - now) / HEARTBEAT_S, 1))
+        began_s = self.context.clock.thread_s()
+        for _ in range(visits):
             connection = self._beat.popleft()
             if now >= connection.probe_at:
                 connection.probe(now, PRIMARY_PINGS if self.service or connection.onward else SPARE_PINGS)
             if connection.host is not None:
                 self._send_status(connection, now, only_news=punctual and not connection.quiet)
+        self._resume_cost.visited(visits, self.context.clock.thread_s() - began_s)

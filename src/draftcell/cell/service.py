@@ -45,7 +45,7 @@ from draftcell.protocol.phone import Request
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ANSWER_S, LATE_S, TICK_S
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, TICK_S
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.uplink.shares import ShareTable
 
@@ -198,7 +198,7 @@ class Service:
         resources, first = self._resources, not self.session_manager.inherited
         serving = self.primary.serving(now) and resources.loop.runner.measured
         if now >= self._heirs_at + LATE_S:
-            self._heirs_cpu.tick(now - self._heirs_at, self._hubs_heirs())
+            self._heirs_cpu.tick(now - self._heirs_at, self._hubs_heirs(), len(self.scheduler.seats))
             self._heirs_at = now
         self.session_manager.tick(now, elapsed_s, serving, self.handover.closing)
         if serving:
@@ -248,7 +248,10 @@ class Service:
         cell, asked_at = self._resources.leaving
         second = cell != self._context.cell and now < asked_at + ANSWER_S
         unshaped = self.shares.stuck_s(now) > 0 and now > self.shares.heard_at + UNSHAPED_S + ANSWER_S
-        self.handover.consider(now, own, self._plight(now, relays)._replace(second=second, unshaped=unshaped))
+        stalls = self._resources.stalls
+        may_pass = stalls.repeated_s > HEARTBEAT_S if stalls.crawling else own.starved
+        plight = self._plight(now, relays)._replace(second=second, unshaped=unshaped, may_pass=may_pass)
+        self.handover.consider(now, own, plight)
         if self.handover.reason:
             self._resources.leaving = self._context.cell, now
         self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving

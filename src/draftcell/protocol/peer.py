@@ -249,6 +249,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     starved: bool = False  # of CPU, so any other server had better do the work
     turns_s: Count = 0  # that its process has the CPU for
     unshaped: bool = False  # the cell's shaper has lately failed to answer it
+    resumes_s: Seconds = 0.0  # of CPU, that it would take to resume those phones
 
     @property
     def retention(self) -> Retention:

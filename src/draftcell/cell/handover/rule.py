@@ -23,6 +23,7 @@ STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
 MOVE_TRIPS = 5
 UNSHAPED_S = 2 * PROBE_EVERY_S + ANSWER_S  # by which every standby that lacks the shaper has said so
+UNPLANNED_STEPS = 2
 QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
 
 
@@ -66,6 +67,7 @@ class Plight(NamedTuple):
     least_room: int = 0  # that shows a successor's verifier to be much quicker, if this one holds the cell up
     second: bool = False  # another of its cells is leaving, which may be enough
     unshaped: bool = False  # the shaper has long been silent, so no phone can be given a share
+    may_pass: bool = False  # it is short of CPU, but is getting by, or crawls only while its host stops it
 
 
 def failing(own: Plight) -> bool:
@@ -117,6 +119,20 @@ def relieves(own: Plight, successor: Condition) -> bool:
     return not busy and own.lag_s > 2 * successor.lag_s and quicker(own, successor)
 
 
+def resumes_s(own: Plight, successor: Condition) -> float:
+    """The successor's CPU for those of its phones that are owed tokens."""
+    return successor.resumes_s * min(own.sessions / max(successor.phones, 1), 1)
+
+
+def too_late(own: Plight, successor: Condition) -> bool:
+    """A primary that is short of CPU may yet be in time, as after one bad second, and the move would not be.
+
+    In an unplanned one the successor must also tell each phone, and read its answer.
+    """
+    move_s = HEARTBEAT_S + own.load.batch_s + UNPLANNED_STEPS * resumes_s(own, successor)
+    return own.may_pass and own.wait_s < PROMISED_WAIT_S < own.wait_s + move_s
+
+
 def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool) -> bool:
     """`reached` says that the silent phones answer the successor.
 
@@ -124,7 +140,8 @@ def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool)
     """
     if own.unreached and reached and not cooling:
         return True
-    stopped, roomy = own.delay_s > TOO_LONG_S, not (cooling or successor.lacks(own.sessions))
+    stopped = own.delay_s > TOO_LONG_S
+    roomy = not (cooling or successor.lacks(own.sessions) or too_late(own, successor))
     return (roomy and overfull(own) and successor.willing) or ((stopped or roomy) and lagging(own, successor))
 
 

@@ -31,6 +31,7 @@ class Successor:
     round_trip_s: float = 0.0
     gaps_s: deque[float] = field(default_factory=lambda: deque(maxlen=GAPS_KEPT))  # of a planned move at its best
     lag_s: float = 0.0
+    resumes_s: float = 0.0
     batch_s: float = 0.0  # of its verifier, and the longest that may be running there
     running_s: float = 0.0
     round_s: float = 0.0  # of the turns that it gives already
@@ -55,7 +56,7 @@ class Successor:
         if brief:  # An idle verifier then runs nothing. If it is slower than this one, it still adds to every round.
             spared_s = min(own_batch_s, batch_s) * (not self.round_s)
             running_s = min(max(running_s, batch_s), (1 + TOP_UP_PART) * (batch_s - spared_s))
-        return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s)
+        return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s) + self.resumes_s
 
     def reached(self, now: float) -> bool:
         """The silent phones have answered it for a while, so they are not just coming back to every server together.
@@ -102,6 +103,7 @@ class Successors:
             if said.phones or not plight.sessions:
                 each.linked_at = now
             each.lag_s = max(said.lag_s, self._delays.repeated_s) * (not plight.swamped)  # staying would cost as much
+            each.resumes_s = rule.resumes_s(plight, said)
             each.gaps_s.append(each.gap_now_s(plight.load.batch_s, brief=True))
         home = self._context.candidates[0]
         fit = [s for s in self.listed if s.follower.confirming and s.condition.healthy and s.name not in in_sync.late]

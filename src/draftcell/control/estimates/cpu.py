@@ -8,8 +8,10 @@ Riders that it cannot refuse may still be too many. It then makes each *rest* be
 keep its own work punctual. The turns are fewer and longer, and its standbys, guests and record store get answers.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from math import exp, inf
+from statistics import median_low
 from typing import NamedTuple
 
 from draftcell.protocol.limits import MAX_SEATS
@@ -29,6 +31,11 @@ TICK, COPIED, ARRIVAL = 2.0, 0.5, 3.0
 # What an heir needs for each rider who is to resume in time, by a standby's own estimate. That is higher than it would
 # achieve, and a resume costs several turns. See journal/bugs/late-waits-after-a-hubs-crash.md.
 RESUME_TURNS_S = 10.0
+LEEWAY = 3  # by which that estimate falls while a crowd is opening its links
+# What it costs to resume a rider, in visits of the heartbeat to a link. That is all that a standby does for each rider.
+# See journal/bugs/planned-moves-over-budget.md.
+RESUME_VISITS = 100
+VISITS_KEPT = 9
 
 
 class CpuCost:
@@ -80,6 +87,19 @@ class CpuCost:
         return int((self._seats + self.seats(round_s)) / 2)
 
 
+class ResumeCost:
+    """Owns what a process has lately spent on visits to one cell's links."""
+
+    def __init__(self) -> None:
+        self.rider_s = 0.0
+        self._visits_s: deque[float] = deque(maxlen=VISITS_KEPT)
+
+    def visited(self, links: int, cpu_s: float) -> None:
+        if links:
+            self._visits_s.append(cpu_s / links)
+            self.rider_s = RESUME_VISITS * median_low(self._visits_s)
+
+
 class Heir(NamedTuple):
     """A standby's process."""
 
@@ -91,15 +111,16 @@ class Heir(NamedTuple):
 class HeirsCpu:
     """Owns the seats of one of a hub's cells that its heirs could resume, if they lost the hub and so all its cells.
 
-    The limit fades rather than falls, so that one stall of the heirs refuses nobody.
+    The limit fades rather than falls, so that one stall of the heirs turns nobody out. But a cell does not grow
+    far beyond their latest word, or a crowd would have seconds in which to outrun it.
     """
 
     def __init__(self) -> None:
         self.seats = inf
 
-    def tick(self, elapsed_s: float, heirs: Sequence[Heir]) -> None:
+    def tick(self, elapsed_s: float, heirs: Sequence[Heir], seated: int) -> None:
         """A cell has its part of each heir's CPU, but goes whole to one of them."""
         rooms = [max(heir.turns_s - heir.seats, 0) / RESUME_TURNS_S for heir in heirs]
         seats = min(sum(room / heir.cells for room, heir in zip(rooms, heirs, strict=True)), max(rooms, default=0))
-        faded = self.seats * exp(-elapsed_s / MEMORY_S) if self.seats < inf else 0.0
+        faded = min(self.seats * exp(-elapsed_s / MEMORY_S), max(seated, LEEWAY * seats)) if self.seats < inf else 0.0
         self.seats = min(max(seats, faded), MAX_SEATS) if heirs else inf
