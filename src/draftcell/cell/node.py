@@ -222,11 +222,10 @@ class Node:
     def running_out(self) -> bool:
         """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s.
 
-        Or it is the only verifier that has some reply's text, or among the last of their engine.
+        Or it is the only verifier that has some reply's text, or among the last of their engine, or a reply's bridge.
         """
         unsafe = any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
-        now, texts = self._clock.time(), self.lender.texts
-        return unsafe or texts.kept or (self.resources.prefill.needed and texts.live(now) > 0)
+        return unsafe or self._helping()
 
     def discard(self) -> None:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""
