@@ -14,11 +14,13 @@ The gateway refuses a long prompt without uploading it, so it heard of no change
 
 ## The fix
 
-A wording now includes `context_tokens`. Before it refuses a prompt, the gateway asks the cell which model it gives. If it is not told, it sends the prompt for the cell to judge.
+A wording now includes `context_tokens`. Before it refuses a prompt, the gateway asks the cell which model it gives.
+
+At first, a gateway that got no answer sent the prompt for the cell to judge. But a full cell could then give 429 for a prompt that can never fit, and callers retry that.
 
 ## What it cost
 
-Up to three bytes in each ask of a gateway or `chat`, and a round trip for each such refusal. A full or unreachable cell can give 429 or 503 for a prompt that is too long.
+Up to three bytes in each ask of a gateway or `chat`, and a round trip for each such refusal. While the cell is too full to say, or does not answer in 3 s, the last known context stands.
 
 ## The tests
 

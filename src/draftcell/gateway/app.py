@@ -53,10 +53,6 @@ ROUTES: dict[str, Kind] = {
 }
 
 
-class TooLongError(Exception):
-    """For the model that the cell was last known to give."""
-
-
 class Asked(NamedTuple):
     body: Body
     request: Request
@@ -97,7 +93,7 @@ class Gateway:
         self._memory = Memory()
         self._metrics = Metrics(pool, ROUTES)
         self._draining = False
-        self._looking: asyncio.Task[bool] | None = None
+        self._looking: asyncio.Task[None] | None = None
         self._under_way: set[asyncio.Future[None]] = set()
 
     @property
@@ -182,8 +178,8 @@ class Gateway:
         """A phone that names no tokenizer is told of the cell's first choice, so a pilot that returns is found."""
         client.use_text(model.text if model.text.tokenizer == self._first_model.text.tokenizer else None)
 
-    async def _look_at_model(self) -> bool:
-        """A cell names its model in answer to a request that fits none. Callers share one look, which may fail."""
+    async def _look_at_model(self) -> None:
+        """A cell names its model in answer to a request that fits none. Callers share one look."""
 
         async def ask(client: Client) -> None:
             self._fit(client, self._model)
@@ -192,7 +188,7 @@ class Gateway:
             ) as reply:
                 await reply.admission()
 
-        async def look(stations: Stations) -> bool:
+        async def look(stations: Stations) -> None:
             with contextlib.suppress(TimeoutError, ClientError, ApiError):  # the last word then stands
                 try:
                     await asyncio.wait_for(self._pool.run("", ask), PROBE_S)
@@ -200,14 +196,11 @@ class Gateway:
                     if not other.wording.fits(stations.wording_of(stations.model)):
                         await stations.follow(other)
                     stations.unreadable = None
-                    return True
-            return False
 
-        if self._stations is None or self._stations.load is None:
-            return True
-        if self._looking is None or self._looking.done():
-            self._looking = asyncio.create_task(look(self._stations))
-        return await asyncio.shield(self._looking)
+        if self._stations is not None and self._stations.load is not None:
+            if self._looking is None or self._looking.done():
+                self._looking = asyncio.create_task(look(self._stations))
+            await asyncio.shield(self._looking)
 
     def _listing(self) -> dict[str, object]:
         return {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
@@ -270,18 +263,11 @@ class Gateway:
                 return await answer(models)
             except OtherModelError as other:
                 models = [await stations.follow(other)]
-            except TooLongError as error:
-                if not await self._look_at_model():  # so the cell must judge the prompt
-                    models = [model._replace(context_tokens=None) for model in models]
-                elif stations.model == models[0]:
-                    raise from_objection(str(error)) from None
-                else:
-                    models = [stations.model]
             except ApiError as error:
-                if error.status != HTTPStatus.NOT_FOUND:
+                if error.code not in ("model_not_found", "context_length_exceeded"):
                     raise
                 await self._look_at_model()
-                if stations.model in models:
+                if stations.model == models[0]:
                     raise
                 models = [stations.model]
         raise UnavailableError("the cell's model keeps changing")
@@ -330,7 +316,7 @@ class Gateway:
         except SealedError:
             return partial(_unseal, conversation, shared)
         if most is not None and prompt_tokens >= most:
-            raise TooLongError(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
+            raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
         request = replace(request, stop=()) if body.structured() else request
         return Asked(body, request, prompt_tokens, shape, names, conversation, model, models[0])
 
