@@ -1,14 +1,19 @@
 """A reply does not expire while its phone goes on asking for it, at any position and through any cell."""
 
+from itertools import product
+
 import pytest
 from sim.test_moves_between_cells import SESSION, WEST, begin, fleet, leave, part, resume
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
-from simulated import Probe
+from simulated import Probe, scenario
 
 from draftcell.engine.limits import Limit
 from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.lab.sim.machine import Hardware
+from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.protocol import phone as wire
+from draftcell.settings import ControlSettings
 
 
 def test_a_restarted_app_that_waits_out_a_doubt_gets_its_whole_reply():
@@ -44,7 +49,6 @@ def test_a_reply_is_kept_while_it_waits_for_room(cell, monkeypatch):
     assert resume(waiting, shown, from_cell=0).wait_for(wire.Ack).position == len(shown)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired-while-asking.md")
 def test_a_reply_is_kept_if_only_a_third_server_reaches_both_cells():
     sim = fleet(retention_s=RETENTION_S)
     shown, waiting, table = leave(sim, begin(sim)), Probe(sim, cell=4), sim.primary(0).node.copies[0].table
@@ -54,6 +58,21 @@ def test_a_reply_is_kept_if_only_a_third_server_reaches_both_cells():
         resume(waiting, shown, from_cell=0)
         sim.run_for(2)
     assert table.get(SESSION) is not None or waiting.all(wire.Admit)
+
+
+@pytest.mark.parametrize(("third", "moves"), [("s6", True), ("s14", True), ("s18", False)])
+def test_either_cells_candidate_carries_the_reply_and_any_other_server_keeps_it(third, moves):
+    plan = scenario({"count": 1}, {"cell": 8, "count": 1}, servers=19, retention_s=RETENTION_S)
+    sim = WaveringTrial(plan, ControlSettings(), Hardware(), seed=1)
+    sim.run_for(6)
+    shown, waiting, table = leave(sim, begin(sim)), Probe(sim, cell=8), sim.primary(0).node.copies[0].table
+    west, east = ([f"s{at}" for at in side if f"s{at}" != third] for side in (range(8), range(8, 19)))
+    sim.store.cut_off(None)
+    sim.faults.cut([*product(west, east), *product(east, west)])
+    for _ in range(2 if moves else RETENTION_S):
+        resume(waiting, shown, from_cell=0)
+        sim.run_for(2)
+    assert table.get(SESSION) is not None and bool(waiting.all(wire.Admit)) == moves
 
 
 def test_a_reply_is_kept_while_its_rider_waits_in_a_cell_that_is_cut_off():

@@ -249,8 +249,6 @@ class Cell:
         elif isinstance(message, peer.Resumes):
             if self._riders and service and (request := service.primary.request) and request.epoch == message.epoch:
                 self._riders.resumes = {} if service.primary.doubt.missing else message.phones
-        elif isinstance(message, peer.Fetched) and message.onward is not None:
-            self._departures.carry(message, *message.onward)
         elif isinstance(message, peer.ToRelay):
             self.relay.follow(self.replica.record)  # a bridge is asked for before the next tick
             self.relay.receive(sender, message)

@@ -6,7 +6,7 @@ deposed primary never sees.
 
 The other servers keep the question for a moment, so that the winner of a failover answers as soon as it serves. Only
 the fleet file's candidates are asked, so they pass the question on to members that an edit of the file has left out. If
-the two primaries do not reach each other, the record's other servers carry the question and the answer.
+the two primaries do not reach each other, both cells' other candidates carry the question and the answer.
 """
 
 from collections import deque
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.seating.trail import TAKEN_BACK, Fate
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import OPERATOR, Departure, Fetch, Fetched, Taken
+from draftcell.protocol.peer import OPERATOR, Carried, Departure, Fetch, Fetched, Taken
 from draftcell.protocol.phone import Resume
 from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
@@ -40,7 +40,7 @@ class Departures:
     def asked(self, sender: str, fetch: Fetch, service: Service | None, now: float) -> None:
         context = self._context
         if not fetch.asker and (record := newest_of(context.copy.record, context.stored.record)) is not None:
-            carried_to = record.primary.name if fetch.detour and context.me.name in record.names else None
+            carried_to = record.primary.name if fetch.detour else None
             for name in record.names:
                 if (name not in context.candidates or name == carried_to) and name != context.me.name:
                     context.send(name, replace(fetch, asker=sender))
@@ -115,9 +115,6 @@ class Departures:
             outbox.when_saved(partial(self._context.send, sender, answer))
         outbox.flush_soon(self._context.clock.time())
 
-    def carry(self, answer: Fetched, asker: str, cell: int) -> None:
-        self._context.send(asker, replace(answer, cell=cell, onward=None))
-
     def _send(self, service: Service, sender: str, fetch: Fetch, answer: Fetched) -> None:
         context = self._context
         if (session := context.copy.table.get(fetch.session)) is None:
@@ -128,6 +125,6 @@ class Departures:
             own = [context.me.name] * (session.engine == self._resources.prefill.engine)
             answer.verifiers = [*own, *(helper.name for helper in service.engines.verifiers(session.engine))][:NAMED]
         if fetch.detour and fetch.asker not in ("", sender):
-            context.send(sender, replace(answer, cell=context.cell, onward=(fetch.asker, fetch.for_cell)))
+            context.send(sender, Carried(context.cell, [fetch.asker], answer))
         else:
             context.send(fetch.asker or sender, answer)

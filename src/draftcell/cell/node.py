@@ -17,6 +17,7 @@ from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.cell.health import concerns
 from draftcell.cell.health.probes import Probes
+from draftcell.cell.messengers import Messengers
 from draftcell.cell.peers import Inbound, Peers, server_of
 from draftcell.cell.reminders import Reminders
 from draftcell.cell.removals import Removals
@@ -118,7 +119,7 @@ class Node:
         self._piloted = False  # its model has been a pilot's
         self.resources.disk_only = name not in fleet.ring
         self._reminders = Reminders(self.resources, self._send)
-        self._sought = SoughtReplies(self.me, records, clock, self.cells)
+        self._sought = SoughtReplies(self.me, records, clock, self.cells, Messengers(self.resources, self._peers))
         self._probes = Probes(network, records)
         self.host_concerns: Callable[[], Iterable[Concern]] = list  # what only the process around it can see
         self.round_trips_s = self._peers.steady_trips_s
@@ -437,6 +438,11 @@ class Node:
             resources.loop.wake()
         elif isinstance(message, AskAges | Ages):
             self._ages.receive(sender, message)
+        elif isinstance(message, peer.Carried):
+            for name in message.to:
+                self._send(name, message.message)
+        elif isinstance(message, peer.Seeking):
+            self._sought.told(message)
         elif isinstance(message, Foresee):
             resources.prefill.ahead.add(message.request, Rank(message.rank), self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:

@@ -466,7 +466,6 @@ class Fetched(Message):
     piece: Piece | None
     migration: int = 0
     host: str = ""  # the server that has the text cached, if it may go on checking it
-    onward: tuple[str, Count] | None = None  # the server and the cell to which a standby should carry it
     doubted: tuple[Count, int, Count] | None = None  # its term, if it cannot tell what the rider was shown
     verifiers: list[str] = []  # a few servers that have the session's engine
     left: Departure | None = None  # the reply has been handed on, so the asker must follow it
@@ -481,6 +480,19 @@ class Taken(Message):
     session: bytes
     question: Question
     saved: bool = False  # so this is the report's answer
+
+
+class Seeking(Message):
+    """Riders are waiting elsewhere for replies of this cell."""
+
+    requests: bytes  # as in the record store's lists (`cell.sought`)
+
+
+class Carried(Message):
+    """Its sender may not reach those servers, so any other that gets this passes the message on."""
+
+    to: list[str]
+    message: Fetch | Fetched | Seeking
 
 
 class Reminder(Message):
@@ -503,6 +515,8 @@ PeerMessage = (
     | Fetch
     | Fetched
     | Taken
+    | Seeking
+    | Carried
     | Reminder
     | AboutLending
     | ErasureNews

@@ -31,7 +31,7 @@ from draftcell.records.store import (
     StoreError,
 )
 from draftcell.sessions.erasures import unpack
-from draftcell.sessions.waits import SOUGHT
+from draftcell.sessions.waits import SOUGHT, SOUGHT_AT
 from draftcell.settings import RecordSettings, TlsSettings
 from draftcell.textfile import read_text
 
@@ -194,7 +194,8 @@ class EtcdStore(Store):
         await self._connections.close()
 
     def _key(self, cell: int) -> str:
-        return b64encode((self._prefix + NAMES.get(cell, f"cells/{cell}")).encode()).decode()
+        name = f"sought/{SOUGHT_AT - cell}" if cell <= SOUGHT_AT else NAMES.get(cell, f"cells/{cell}")
+        return b64encode((self._prefix + name).encode()).decode()
 
     def _erasure(self, name: str) -> str:
         return b64encode(f"{self._prefix}erasures/{name}".encode()).decode()

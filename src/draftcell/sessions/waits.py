@@ -18,6 +18,7 @@ from draftcell.sessions.lines import Marks, draw
 
 LATEST_NOTICE = b"notice"  # in the place of a session's id: whichever is that in each copy
 SOUGHT = -20  # in the place of a cell's id: the record store's list of waiting requests (`cell.sought`)
+SOUGHT_AT = -1000  # less a cell's id: the list of those whose replies that cell is thought to have
 
 
 class Sought(Struct, array_like=True, frozen=True, gc=False):

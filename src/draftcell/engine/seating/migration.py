@@ -16,7 +16,7 @@ from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.receipts import Receipts
 from draftcell.engine.seating.trail import TAKEN_BACK, Fate, fate, fence
-from draftcell.protocol.peer import OPERATOR, Behind, Departure, Fetch, Fetched, Piece
+from draftcell.protocol.peer import OPERATOR, Behind, Carried, Departure, Fetch, Fetched, Piece
 from draftcell.protocol.phone import LONG_SILENT, Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
@@ -149,8 +149,12 @@ class Migrations:
         return True
 
     def _send(self, fetch: Fetch) -> None:
-        for name in self._holders(fetch.cell):
-            self._context.send(name, fetch)
+        context, holders = self._context, self._holders(fetch.cell)
+        for name in holders:
+            context.send(name, fetch)
+        for name in context.candidates if fetch.detour and holders else ():
+            if name not in (*holders, context.me.name):
+                context.send(name, Carried(self.cell, holders, replace(fetch, asker=context.me.name)))
 
     def remind(self, notice: bytes, cell: int) -> None:
         """That cell's notice is in use here. Its answer settles nothing."""

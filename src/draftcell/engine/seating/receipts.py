@@ -10,6 +10,7 @@ copy whole. So a take is reported, and its receipt kept, until that cell has sav
 from collections.abc import Callable, Iterable
 from functools import partial
 from hashlib import blake2b
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
 CLERK = "receipts".ljust(MAX_NAME_CHARS + 1)  # their owner
+MOST_A_TURN = 100  # of the reports that are sent again
 
 
 def _name(session: bytes, question: Question) -> bytes:
@@ -58,6 +60,7 @@ class Receipts:
 
     def saved(self, report: Taken) -> None:
         if (receipt := self._unheard(_name(report.session, report.question))) and receipt.left:
+            self._owed.pop(receipt.id, None)
             self._save(receipt, replace(receipt.left, cell=self._context.cell))
 
     def adopted(self, pieces: Iterable[Piece]) -> None:
@@ -67,12 +70,16 @@ class Receipts:
         if now < self._due_at:
             return
         if not self._inherited:
-            self._owed |= dict.fromkeys(receipt.id for receipt in self._table.owned_by({owner(CLERK)}))
+            self._owed |= dict.fromkeys(
+                each.id for each in self._table.owned_by({owner(CLERK)}) if self._unheard(each.id)
+            )
         self._due_at, self._inherited = now + GIVE_UP_S, True
-        for name in list(self._owed):
-            if (receipt := self._unheard(name)) is None:
-                del self._owed[name]
-            elif receipt.left and self._holders(receipt.left.cell):  # or that cell has left the fleet file
+        for name in list(islice(self._owed, MOST_A_TURN)):
+            del self._owed[name]
+            if not ((receipt := self._unheard(name)) and receipt.left):
+                continue
+            self._owed[name] = None
+            if self._holders(receipt.left.cell):  # or that cell has left the fleet file
                 self._scheduler.touch(receipt)
                 self._scheduler.outbox.when_saved(partial(self._report, name))
         if self._owed:
