@@ -321,7 +321,8 @@ def backup(sim, cell):
 
 def restore(sim, cell, copies):
     """All but its primary, whose repair is returned."""
-    members, away = sim.members(cell), sim.primary(cell)
+    members = [each for each in sim.machines.values() if each.node and each.node.copies[cell].table]
+    away = sim.primary(cell)
     starts = {each: sim.faults.kill(each) for each in members}
     sim.watch.give_up()
     for machine in (each for each in members if each is not away):
@@ -329,6 +330,7 @@ def restore(sim, cell, copies):
         machine.folder.contents |= {cell: copies[machine.name]} if copies.get(machine.name) else {}
         starts[machine]()
     sim.run_for(6)
+    assert sim.primary(cell).node.cells[cell].service.primary.doubt.missing == (away.name,)
     return starts[away]
 
 
@@ -383,3 +385,20 @@ def test_a_move_that_was_reported_is_not_called_off_on_the_phones_word():
     start()
     sim.run_for(10)
     assert whole_reply_at(sim, 0, shown)
+
+
+@pytest.mark.parametrize(("goes_on_in", "both"), [(0, False), (0, True), (2, False)])
+def test_a_move_that_its_rider_never_heard_of_and_her_cell_forgot_is_recalled(goes_on_in, both):
+    sim = fleet()
+    shown, old = leave(sim, begin(sim)), backup(sim, 0)
+    (unheard := resume(Probe(sim, cell=4), shown, from_cell=0)).wait_for(wire.Admit)
+    leave(sim, unheard)
+    start = restore(sim, 0, old)
+    shown += leave(sim, vouching(sim, goes_on_in, shown, 0, doubted=0))
+    start()
+    if both:
+        start = restore(sim, 4, {})
+        sim.run_for(10)
+        start()
+    sim.run_for(15)
+    assert whole_reply_at(sim, 4, shown)

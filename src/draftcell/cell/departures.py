@@ -17,9 +17,10 @@ from math import inf
 from msgspec.structs import replace
 
 from draftcell.cell.service import Resources, Service
+from draftcell.engine.seating.recalls import goes_further
 from draftcell.engine.seating.trail import TAKEN_BACK, Fate
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import OPERATOR, Carried, Departure, Fetch, Fetched, Taken
+from draftcell.protocol.peer import OPERATOR, Carried, Departure, Fetch, Fetched, Recall, Taken
 from draftcell.protocol.phone import Resume
 from draftcell.replication.claims import newest_of
 from draftcell.replication.context import Context
@@ -95,6 +96,7 @@ class Departures:
                     rank = session.rank = primary.next_rank(session.rank)
                     copy = session.moves, len(session.tokens), rank
                     session.left = Departure(fetch.for_cell, fetch.clock, *copy, fetch.migration, fetch.had)
+                    service.session_manager.migrations.recalls.handed_on(session.id, session.left)
             service.scheduler.touch(session)
         return answer
 
@@ -104,7 +106,9 @@ class Departures:
         if not service.session_manager.ready:
             return
         session = primary.table.get(report.session)
-        if report.saved:
+        if isinstance(report, Recall):
+            self._recalled(sender, report, service)
+        elif report.saved:
             service.session_manager.migrations.receipts.saved(report)
         elif primary.doubt.whole(session) if session else not primary.doubt.left_s:
             if session and session.left and session.left.question == report.question and not session.left.taken:
@@ -114,6 +118,25 @@ class Departures:
             answer = replace(report, cell=report.question[0], saved=True)
             outbox.when_saved(partial(self._context.send, sender, answer))
         outbox.flush_soon(self._context.clock.time())
+
+    def _recalled(self, sender: str, recall: Recall, service: Service) -> None:
+        """It comes again until it is answered. A missing server may have the copy that it means."""
+        primary, manager = service.primary, service.session_manager
+        if recall.saved:
+            manager.migrations.recalls.saved(recall)
+            return
+        copy = primary.table.get(recall.session)
+        decided = manager.migrations.receipts.took(recall.session, recall.question) is not None
+        if not (primary.doubt.whole(copy) if copy else not primary.doubt.left_s):
+            return
+        if decided and copy and not copy.left and copy.moves == recall.moves:
+            if goes_further(copy, recall) or not (recall.onward and recall.onward.taken):
+                return
+            manager.moved_away(copy.head.phone, copy.id, self._context.clock.time())
+            copy.left, copy.rank = recall.onward, primary.next_rank(copy.rank)
+            service.scheduler.touch(copy)
+        answer = Recall(recall.from_cell, recall.session, recall.question, saved=True)
+        service.scheduler.outbox.when_saved(partial(self._context.send, sender, answer))
 
     def _send(self, service: Service, sender: str, fetch: Fetch, answer: Fetched) -> None:
         context = self._context

@@ -482,6 +482,15 @@ class Taken(Message):
     saved: bool = False  # so this is the report's answer
 
 
+class Recall(Taken):
+    """The reply has gone on elsewhere, although that question was answered (`engine.seating.recalls`)."""
+
+    from_cell: Count = 0
+    moves: Count = 0  # of the copy that the answer made
+    tokens: bytes = b""  # that the sender has
+    onward: Departure | None = None  # which leads to the reply
+
+
 class Seeking(Message):
     """Riders are waiting elsewhere for replies of this cell."""
 
@@ -515,6 +524,7 @@ PeerMessage = (
     | Fetch
     | Fetched
     | Taken
+    | Recall
     | Seeking
     | Carried
     | Reminder

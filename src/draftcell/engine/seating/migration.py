@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.recalls import Recalls
 from draftcell.engine.seating.receipts import Receipts
 from draftcell.engine.seating.trail import TAKEN_BACK, Fate, fate, fence
 from draftcell.protocol.peer import OPERATOR, Behind, Carried, Departure, Fetch, Fetched, Piece
@@ -68,6 +69,7 @@ class Migrations:
         self._holders = holders
         self._scheduler = scheduler
         self.receipts = Receipts(scheduler, context, holders)
+        self.recalls = Recalls(scheduler, context, holders)
         self._numbers = count(epoch << 32)
         self._migrations: dict[int, Migration] = {}
         self._by_connection: dict[PhoneConnection, Migration] = {}

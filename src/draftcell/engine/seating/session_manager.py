@@ -175,6 +175,7 @@ class SessionManager:
         seats.table.tick(now, self._scheduler.primary)
         self.board.tick(now)
         self.migrations.receipts.tick(now)
+        self.migrations.recalls.tick(now)
         self._seat_vetted(now)
         unread, self._unread = self._unread, {}
         for retry in unread.values():
@@ -252,6 +253,7 @@ class SessionManager:
     def adopted(self, adopted: Adopted, now: float) -> None:
         self.board.adopted(adopted.pieces)
         self.migrations.receipts.adopted(adopted.pieces)
+        self.migrations.recalls.adopted(adopted.pieces)
         for session in adopted.replaced:
             seat = self._seats.by_phone.get(session.head.phone)
             if seat is not None and (seat.session is session or session.id in self._scheduler.placement.seats):
