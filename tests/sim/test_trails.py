@@ -4,6 +4,7 @@ from itertools import product
 from math import inf
 
 import pytest
+from msgspec.structs import replace
 from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
 from simulated import LONG, Probe
 
@@ -402,3 +403,18 @@ def test_a_move_that_its_rider_never_heard_of_and_her_cell_forgot_is_recalled(go
         start()
     sim.run_for(15)
     assert whole_reply_at(sim, 4, shown)
+
+
+def test_a_copy_that_an_expired_reply_left_does_not_pass_for_a_take_of_the_next():
+    sim, _ = expired_only_in_its_last_cell()
+    sim.watch.excuse(SESSION)
+    (anew := Probe(sim, cell=4)).ask(LONG)
+    sim.run_until(anew.tokens, 1, "a first token", step_s=0.002)
+    shown, old = leave(sim, anew), sim.primary(0).node.copies[0].table.hold(SESSION)
+    old.moves, old.left = 1, replace(old.left, moves=1)  # as if that reply had begun in cell 4 too
+    with pytest.MonkeyPatch.context() as lossy:
+        lossy.setattr(SessionManager, "fetched", lambda *_: None)
+        tried = resume(Probe(sim), shown, from_cell=4)
+        sim.run_for(0.3)
+        leave(sim, tried)
+    visit(sim, 4, shown, from_cell=None)

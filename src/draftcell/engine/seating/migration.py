@@ -210,8 +210,7 @@ class Migrations:
         if not (piece.tokens and session.contradicts(piece)):
             if len(piece.tokens) > len(session.tokens) * TOKEN_BYTES:
                 return replace(piece, moves=moves)
-            taken = session.moves > piece.moves and not session.left
-            return None if taken else replace(session.piece(0), moves=moves, left=None)
+            return replace(session.piece(0), moves=moves, left=None)
         theirs = session.left is not None or _overrules(resume, piece, session)
         kept = "that text is kept, since the rider was shown it" if theirs else "this cell's text is kept"
         if session.engine == piece.engine:

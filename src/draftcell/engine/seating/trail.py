@@ -43,7 +43,8 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure, took: b
     if took is False and not left.taken:
         return Fate.UNTAKEN
     moves = (copy.left or copy).moves if copy else 0  # without any that `fence` has added
-    if copy is not None and moves > left.moves and (moves > left.had or len(copy.tokens) >= left.length):
+    arrived = left.taken or took
+    if moves > left.moves and (moves > left.had or arrived):
         return Fate.TAKEN
     asked = [each for each in table.waits if each.session == request.session and each.owner == owner(phone)]
     if doubt.missing and lines.line_of(left.stamp) != table.line:
@@ -53,7 +54,7 @@ def fate(primary: Primary, phone: str, request: Resume, left: Departure, took: b
             return Fate.UNKNOWN
     own = (each for each in asked if (each.position, each.text_hash) == (request.position, request.text_hash))
     marks = next((waits.gone_before(table.waits, wait) for wait in own), table.marks)
-    if not (lines.expired(left.stamp, marks) and (left.taken or took)):
+    if not (lines.expired(left.stamp, marks) and arrived):
         return Fate.UNTAKEN
     return Fate.EXPIRED if copy is None or copy.left else Fate.TAKEN
 
