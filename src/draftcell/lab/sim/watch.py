@@ -87,6 +87,7 @@ class Watch:
         self._on_disk: dict[tuple[int, Process], Replies] = {}
         self._leaders: dict[tuple[int, int], Member] = {}  # by cell and epoch
         self._given_up: Container[Machine] = ()
+        self._claims: dict[int, tuple[float, dict[Machine, Lengths]]] = {}  # every disk, as an epoch began in doubt
         self._doubts: dict[object, tuple[float, dict[Machine, Lengths]]] = {}  # when each began, and the disks then
         self._early: set[tuple[int, Member]] = set()  # by cell: those that said so when they were last seen running
         self._records: dict[int, Record] = {}
@@ -269,7 +270,15 @@ class Watch:
         disks = cache(lengths_on_disk)
         doubt = cell, record.dated, record.unmerged
         present = {each: disks(each, cell) for each in self._asked(cell, record)}
-        began_at, at_first = self._doubts.setdefault(doubt, (self._cluster.world.now, present))
+        first = self._cluster.world.now, present
+        if before and before.unmerged and record.unmerged and not taken and doubt not in self._doubts:
+            # The census lacked another server than the claim had. That one may be back, and half merged.
+            first = self._claims.get(cell, first)
+        elif taken and record.unmerged:
+            self._claims[cell] = first[0], {each: disks(each, cell) for each in self._cluster.machines.values()}
+        elif taken:
+            self._claims.pop(cell, None)
+        began_at, at_first = self._doubts.setdefault(doubt, first)
         for session, (length, shown_at) in list(self._shown[cell].items()):
             owed = shown_at > kept_since and session not in self.erased
             pairs = ((now, at_first.get(each, {}) if shown_at < began_at else now) for each, now in present.items())
