@@ -58,3 +58,17 @@ The limit that kept the 5 s cost 52% of the seats and 40% of the goodput, with t
 That would be paid all day, so no limit was kept, and the bug is open. A pool with much idle room needs no limit. No cheaper way was measured.
 
 A tester also saw recoveries of 7 to 15 s with workers or a plug-in on four cores, and late ones while a full cell made its TLS handshakes. Neither was traced, and no test shows them.
+
+## A limit from the forecast
+
+Commit 7ddfb134 admits only the text that a cell's part of its pool could prefill in 3.4 s, and a614fa45 undoes it. Each row is one run of `draftcell simulate`, with a power cut at its end.
+
+| Fleet | Prefill allowed | Seats | Tokens/s | Refusals before the cut | Last resume |
+| --- | --- | --- | --- | --- | --- |
+| `assistant`, 800 riders | 3.4 s | 156 | 2,823 | 31,780 | 4.6 s |
+| The same, with lending | 3.4 s | 359 | 3,878 | 16,508 | 4.7 s |
+| The same | 3.8 s | 443 | 4,791 | 13,486 | 5.3 s, and 51 were late |
+| `helper-lost`, 1,400 riders on four servers | 3.4 s | 473 | 5,402 | 29,692 | 4.7 s |
+
+So about half of the seats is the best case, and needs two idle verifiers for each busy one. No order of work changes that much. With batches that cost nothing but their prefill, a verifier would manage 42,500 tokens in the 4.25 s,
+which is a quarter of a full station's. The limit was not kept.

@@ -38,3 +38,18 @@ So is the test in `tests/storage/test_distant_etcd.py`, in which three real serv
 
 Only part of this is impossible. News of the silence must reach another station, and a token must come back. So no design keeps 5 s beyond a round trip of 5 s, or 3.3 s if one server must hear that the other has saved the token.
 From 0.9 s up to there, the cause is that this design confirms, claims, merges and saves in turn. One conditional write could do several of those, but that is another protocol of replication. It was not tried, and neither was the shorter start with a distant etcd.
+
+## One round trip less
+
+This is the test's failover, with a round trip of 1.2 s:
+
+| Seconds after the pause | Step |
+| --- | --- |
+| 0.9 | The last write has arrived, and the silence is noticed. |
+| 2.1 | Another server confirms it, and the cell is claimed. |
+| 3.4 | That server's copy is merged. The call and the comparison already travel together. |
+| 4.6 | An empty write is confirmed, and the cell is served. |
+| 6.2 | The first token is saved and shown. |
+
+A trial patch had the primary count as serving from the merge (`fresh_at`, in `Primary.filled`). The first token then came at 5.0 s, and the test still just failed.
+It was not kept. It only moves the limit from 0.9 s to about 1.2 s, and a primary would answer phones and set shares before every listed standby had confirmed anything.

@@ -18,3 +18,10 @@ Each further loss that is allowed for costs goodput all day, so the number is a 
 ## The test
 
 `test_replies_resume_when_a_primary_and_most_of_its_pool_are_lost` in `tests/sim/test_limits_of_time.py` is expected to fail. It loses 12 servers of 14, and its last replies resume after 16 s or more.
+
+## What allowing for it would cost
+
+A cell that must outlive all of its helpers can count on none, which is what `lend = false` does. In single simulated runs of `uneven-line` from 20 to 40 s, that gave 6,405 tokens/s against 10,071, 877 seats against 954, and 33 refusals against none.
+One first token in a hundred took over 30 s, against 0.8 s. The manual promises the times for two lost servers, so this was not made the rule.
+
+A drain counts as one loss. With a primary and a standby lost during it, a pool of five whose caches are crowded can be late too.

@@ -28,11 +28,20 @@ With the 7% that is always kept for resumes, such replies go on at once if toget
 
 At first each of a hub's workers kept that much of the whole cache, and a tester found that two of them shut an empty hub. They now divide it.
 
+## The phone says how much
+
+Replies that needed more than that still waited. `Admit` now gives the most that a session can take of a cache, both clients repeat it in `Resume`, and the cell keeps that much, with no limit of 45%.
+A phone is believed up to the model's context, since it could have taken as much with a real request.
+
+Two other ways were weighed, and not built. Keeping a whole context for every phone would let one expired reply shut a small cache for the whole doubt. The request's size in bytes is no bound, since a server fills in notices.
+
+It costs about five bytes in an `Admit` and eight in a `Resume`, where there is a cache. In the test, a reply that needs four fifths of the cache now keeps all four newcomers out.
+A shared prefix counts once for each waiting reply, so a crowd of those keeps more than it needs.
+
 ## What is left
 
-Replies that need more than that can still wait, as can one whose phone first asks after newcomers have filled the cache.
-Keeping the whole cache would mend the first, but one phone that named a session which never existed could then shut the cell for the whole doubt. Until the missing server answers, nothing tells that phone from a true one.
+Phones of 0.5.0 and restarted apps do not know the size, so the limit of 45% still holds for them. A phone that first asks after newcomers have filled the cache can also wait.
 
 ## The tests
 
-The last three in `tests/sim/test_late_waiting.py`. The case of a text that fills four fifths of the cache is expected to fail.
+The last four in `tests/sim/test_late_waiting.py`, and a script in `tests/vectors/vouching.json`. The case of a phone that does not say is expected to fail.

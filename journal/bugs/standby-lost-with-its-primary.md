@@ -31,13 +31,28 @@ These are single simulated runs of that fleet, with 8 slots and batches of 60 ms
 
 `helper-lost` without its faults still seats all 1,400 riders, with 8,250 tokens/s where it had 8,424. Fleets of three servers, and those with no caches, pay nothing.
 
-## What is left
+## The cases that it left out
 
-None of these was measured, and no test shows one to be late.
+Three were then shown to be late, and are mended. Each has a test.
 
-- A lending pool of over six verifiers, or of three with a reserve that has no verifier, still does not hold newcomers to that loss.
-- Nor does any cell while a server of its pool drains. That kept a newcomer out for the whole of one drain.
-- An heir keeps room for the larger of two lost servers' texts, and not for their sum.
+| Case | Before | The fix |
+| --- | --- | --- |
+| A pool of seven | A resume of 5.3 s | Every pool with a reserve holds newcomers to this loss. |
+| A pool of five, with a drained helper | A resume of 5.5 s | The forecast goes on, without that helper. |
+| Four full caches | A wait of 2.3 s | In a pool, the others keep room for both servers' texts. |
+
+The costs are from single runs of `draftcell simulate`, with no faults.
+
+| Fleet, and the change | Tokens/s | Seats | Refusals |
+| --- | --- | --- | --- |
+| `uneven-line` from 20 to 40 s; the first two | 10,208 to 10,071 | 954 | 0 |
+| The test's pool of seven from 20 to 60 s; the same | 661 to 604 | 166 to 137 | 0 to 3 |
+| The test's full caches from 20 to 60 s; the third | 261 to 208 | 19 to 14 | 1,397 to 2,052 |
+
+A drain suspends this forecast if the two losses would leave one server. It also does for its first 14 s, if they would leave two whose caches are crowded. That is [three servers away](more-servers-lost-than-planned-for.md).
+With no such exception, a drain among crowded caches kept its newcomer out. With one for all caches, the pool of five admitted in those 14 s three times what it could resume.
+
+Without lending, an heir still keeps room for the larger of two cells. Three fleets with full caches were not late for that.
 
 ## The test
 

@@ -1,6 +1,6 @@
 # Riders wait over 2 s when two of a pool's four verifiers are lost at once
 
-State: partly fixed
+State: fixed
 
 Found by: [random fleets](../even-prices.md#random-fleets)
 
@@ -16,10 +16,13 @@ The forecast supposed the loss of one helper at a time, and each cell counts on 
 
 [A pool of five to eight now allows for two](../quiet-pools.md#two-helpers-at-once), and in a wider one the margin covers the second. Fleet 9700143 holds.
 
-## Why the rest is left
+## A pool of four
 
-In a pool of four, any two survivors would need nearly all of the text. Covering one loss there already costs about a quarter of the goodput. That was not run, and time ran out again in 0.6.0. The manual's forecast names two helpers only for a pool of five or more. Cells also still do not share out the survivors' prefill.
+It now allows for two as well. That had been guessed to cost far more than a quarter of the goodput, but only the two helpers' guests need the copies.
+In one simulated run of `helper-lost` without its faults, goodput from 15 to 30 s fell from 7,949 to 7,518 tokens/s, and nobody was refused. Fleet 9100447 was not run again.
+
+Each cell still counts on the survivors' prefill by itself, within the margin of a fifth.
 
 ## The test
 
-`test_the_copies_allow_for_two_helpers_to_be_lost_at_once` in `tests/pool/test_plan.py` passes for six verifiers, and is expected to fail for four.
+`test_the_copies_allow_for_two_helpers_to_be_lost_at_once` in `tests/pool/test_plan.py`, for four verifiers and for six. `tests/sim/test_two_losses.py` kills two servers of four.
