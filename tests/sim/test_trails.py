@@ -402,6 +402,8 @@ def test_a_move_that_its_rider_never_heard_of_and_her_cell_forgot_is_recalled(go
         sim.run_for(10)
         start()
     sim.run_for(15)
+    tables = (sim.primary(cell).node.copies[cell].table for cell in (0, 4))
+    assert all(table.age_s(table.get(SESSION).touched) >= 14 for table in tables)
     assert whole_reply_at(sim, 4, shown)
 
 

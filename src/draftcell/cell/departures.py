@@ -17,6 +17,7 @@ from math import inf
 from msgspec.structs import replace
 
 from draftcell.cell.service import Resources, Service
+from draftcell.engine.seating.ledger import save_marks
 from draftcell.engine.seating.recalls import goes_further
 from draftcell.engine.seating.trail import TAKEN_BACK, Fate
 from draftcell.protocol.limits import MAX_SEATS
@@ -112,9 +113,8 @@ class Departures:
             service.session_manager.migrations.receipts.saved(report)
         elif primary.doubt.whole(session) if session else not primary.doubt.left_s:
             if session and session.left and session.left.question == report.question and not session.left.taken:
-                session.left, session.rank = replace(session.left, taken=True), primary.next_rank(session.rank)
-                primary.table.hold(session.id)
-                outbox.add_piece(session.piece(len(session.tokens)))
+                session.left = replace(session.left, taken=True)
+                save_marks(service.scheduler, session)
             answer = replace(report, cell=report.question[0], saved=True)
             outbox.when_saved(partial(self._context.send, sender, answer))
         outbox.flush_soon(self._context.clock.time())
@@ -133,8 +133,8 @@ class Departures:
             if goes_further(copy, recall) or not (recall.onward and recall.onward.taken):
                 return
             manager.moved_away(copy.head.phone, copy.id, self._context.clock.time())
-            copy.left, copy.rank = recall.onward, primary.next_rank(copy.rank)
-            service.scheduler.touch(copy)
+            copy.left = recall.onward
+            save_marks(service.scheduler, copy)
         answer = Recall(recall.from_cell, recall.session, recall.question, saved=True)
         service.scheduler.outbox.when_saved(partial(self._context.send, sender, answer))
 

@@ -27,6 +27,13 @@ def _name(session: bytes, question: Question) -> bytes:
     return blake2b(encode((session, question)), digest_size=SESSION_ID_BYTES + 1).digest()
 
 
+def save_marks(scheduler: CellScheduler, session: Session) -> None:
+    """Its `moves` or `left` have changed. No rider has asked for it, so it keeps its stamp."""
+    session.rank = scheduler.primary.next_rank(session.rank)
+    scheduler.primary.table.hold(session.id)
+    scheduler.outbox.add_piece(session.piece(len(session.tokens)))
+
+
 class Ledger:
     """Owns the notes of one kind whose reports other cells have yet to save."""
 

@@ -5,7 +5,7 @@ a copy that it thinks is whole. Each departure is therefore also noted apart fro
 replace it. When a disk brings back the note of a reply that is no longer there, that cell is told where it is.
 """
 
-from draftcell.engine.seating.ledger import Ledger
+from draftcell.engine.seating.ledger import Ledger, save_marks
 from draftcell.protocol.limits import MAX_NAME_CHARS
 from draftcell.protocol.peer import Departure, Recall
 from draftcell.sessions.session import Session
@@ -29,8 +29,8 @@ class Recalls(Ledger):
         if copy.left and copy.left.cell == left.cell:
             return None
         if not (copy.left or copy.moves):  # a departure leads only to a copy with more moves than its own
-            copy.moves, copy.rank = 1, primary.next_rank(copy.rank)
-            self._scheduler.touch(copy)
+            copy.moves = 1
+            save_marks(self._scheduler, copy)
         onward = copy.left or Departure(cell, copy.touched, copy.moves - 1, len(copy.tokens), copy.rank, taken=True)
         moves = max(left.moves, left.had) + 1
         return Recall(left.cell, session, left.question, False, cell, moves, copy.tokens.tobytes(), onward)
