@@ -114,7 +114,6 @@ class ArchiveReader(Protocol):
 class Stored(NamedTuple):
     entries: list[bytes]  # oldest first
     intact: bool = True  # False if entries or archived sessions are damaged or missing, or a write is incomplete
-    spoilt: bool = False  # it has lost more than an incomplete last write
 
 
 class Disk(Protocol):

@@ -58,7 +58,7 @@ def test_the_writes_of_each_cell_finish_and_load_in_order(tmp_path):
 
     for numbers in (range(150), range(150, 300)):
         asyncio.run(write(numbers))
-        assert logs(tmp_path) == {cell: (entries, True, False) for cell, entries in model.items()}
+        assert logs(tmp_path) == {cell: (entries, True) for cell, entries in model.items()}
     assert len(finished) == 300 and sorted(finished, key=lambda each: each[0]) == sorted(finished)
 
 

@@ -40,7 +40,7 @@ def move_home(sim, old, new):
     sim.run_for(1)
 
 
-def with_a_reply_at_a_passing_home():
+def with_a_reply_at_a_passing_home(meanwhile=bool):
     """The home goes from s1 to s0 and back. Returns what puts the store and the other folders back to before that."""
     sim = running(1, servers=12, retention_s=30, for_s=1)
     move_home(sim, "s0", "s1")
@@ -49,6 +49,7 @@ def with_a_reply_at_a_passing_home():
     snapshot, folders = dict(sim.store.values), {name: each.folder.copy() for name, each in sim.machines.items()}
     sim.reload(at_home(sim.fleet, "s0"))
     sim.run_until(lambda: sim.serving() and sim.primary().name == "s0", 90, "the cell to move")
+    meanwhile(sim)
     probe = Probe(sim)
     probe.ask(LONG)
     sim.run_for(1)

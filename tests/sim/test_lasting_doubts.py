@@ -13,8 +13,6 @@ from simulated import LONG, Probe, flowing, running
 
 from draftcell.protocol import phone as wire
 
-NO_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="doubt-of-a-server-that-is-gone.md")
-
 
 def remove(sim, name):
     """Returns what puts its entry back."""
@@ -59,7 +57,7 @@ def test_a_candidate_that_has_died_since_is_awaited_and_an_operator_can_give_up_
     assert flowing(sim) and not sim.record(0).unmerged
 
 
-@pytest.mark.parametrize("published", [True, pytest.param(False, marks=NO_NOTICE)])
+@pytest.mark.parametrize("published", [True, False])
 def test_nor_does_a_server_that_is_no_candidate_and_missed_the_founding(published):
     sim = running(1, servers=9, retention_s=RETENTION_S, for_s=0)
     starts = [sim.faults.inject("wipe", machine) for machine in sim.machines.values()]
@@ -83,15 +81,30 @@ def test_a_waiting_rider_gets_her_text_from_a_removed_server_that_is_put_back(bl
     history.ends_by_itself()
 
 
-def test_a_removed_server_that_may_have_the_latest_notice_is_doubted_until_another_is_published():
+@pytest.mark.parametrize("until", ["published", "returns", "returns empty", "given up"])
+def test_a_removed_server_that_may_have_the_latest_notice_holds_back_only_that(until):
     sim = (history := Doubted()).sim
     publish(sim, CLOSED)
+    sim.run_for(1)
     history.power_cut(folders={})
-    remove(sim, "s3")
+    put_back = remove(sim, "s3")
     sim.run_for(2 * RETENTION_S)
-    assert told(sim) is None
-    publish(sim, OPEN)
-    sim.run_until(lambda: not sim.record(0).unmerged, 3, "the doubt to end")
+    assert told(sim) is None and not sim.record(0).unmerged
+    history.power_cut(away=("s2", "s3"))
+    history.start("s2")
+    sim.run_for(2 * RETENTION_S)
+    assert told(sim) is None and sim.primary().status(0).awaited == ["s3"]
+    if until == "published":
+        publish(sim, OPEN)
+    elif until == "given up":
+        sim.faults.go_on_without("s3")
+    else:
+        if until == "returns empty":
+            sim.machines["s3"].folder.contents = {}
+        put_back()
+        history.start("s3")
+    sim.run_for(5)
+    assert told(sim) == {"published": OPEN, "returns": CLOSED}.get(until, "") and not sim.record(0).lapsed
 
 
 def admitted_by_the_missing_server(cells=1):

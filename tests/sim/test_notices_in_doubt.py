@@ -1,6 +1,7 @@
 """A cell that goes on without one server gives riders its notice only if that is the latest."""
 
 import pytest
+from sim.test_holders import with_a_reply_at_a_passing_home
 from sim.test_notices import CACHED, CLOSED, OPEN, App, chat, current, publish
 from sim.test_site_disk import HOME, cut, sited
 from simulated import fleet, running, target
@@ -33,15 +34,10 @@ def without_the_home(s1_is, store="up"):
     mend()
     if store == "restored":
         sim.store.restore(snapshot)
-    if s1_is not in ("sound", "torn"):
+    if s1_is != "sound":
         sim.machines["s1"].folder.contents = {} if s1_is == "wiped" else backup
-    if s1_is in ("torn", "cut short", "spoilt"):
+    if s1_is == "cut short":
         sim.machines["s1"].folder.contents[0].intact = False
-        sim.machines["s1"].folder.contents[0].spoilt = s1_is == "spoilt"
-    if s1_is == "spoilt":  # the first start leaves the damage behind, so the next must know of it some other way
-        starts[1]()
-        sim.run_for(2)
-        starts[1] = sim.faults.kill(sim.machines["s1"])
     sim.watch.give_up()  # the rider's last tokens
     for start in starts[1:]:
         start()
@@ -56,8 +52,9 @@ def without_the_home(s1_is, store="up"):
         ("old", "up"),
         ("wiped", "down"),
         ("wiped", "restored"),
-        ("spoilt", "down"),
-        ("spoilt", "restored"),
+        ("old", "down"),
+        ("old", "restored"),
+        ("cut short", "restored"),
     ],
 )
 def test_riders_wait_for_a_notice_that_only_the_missing_server_has_and_it_never_expires(s1_is, store):
@@ -70,12 +67,6 @@ def test_riders_wait_for_a_notice_that_only_the_missing_server_has_and_it_never_
     start()
     sim.run_for(5)
     assert told(sim) == CLOSED
-
-
-@pytest.mark.xfail(strict=True, reason="replaced-notice-in-doubt.md")
-@pytest.mark.parametrize("s1_is", ["old", "cut short"])
-def test_they_wait_even_if_both_the_record_and_a_whole_disk_are_from_before_it(s1_is):
-    assert told(without_the_home(s1_is, "restored")[0]) is None
 
 
 def test_a_request_that_names_the_missing_notice_waits_for_it():
@@ -106,18 +97,6 @@ def test_so_does_one_at_another_cell():
     assert app.reply() == target(chat(notices.Notice("", CLOSED)))
 
 
-def test_a_torn_write_holds_no_notice_back():
-    assert told(without_the_home("torn")[0]) == CLOSED
-
-
-def test_the_missing_server_then_still_brings_it_back():
-    sim, start = without_the_home("old", "restored")
-    sim.run_for(2 * RETENTION_S + 5)
-    start()
-    sim.run_for(5)
-    assert told(sim) == CLOSED
-
-
 def test_a_notice_that_is_published_in_doubt_ends_the_wait_and_stays():
     sim, start = without_the_home("wiped")
     publish(sim, "Buses only.")
@@ -127,19 +106,45 @@ def test_a_notice_that_is_published_in_doubt_ends_the_wait_and_stays():
     assert current(sim).text == "Buses only."
 
 
-@pytest.mark.parametrize("store", ["up", "down"])
-def test_nobody_waits_if_no_disk_was_spoilt(store):
-    assert told(without_the_home("sound", store)[0]) == CLOSED
+def test_they_also_wait_after_a_plain_power_cut_which_looks_the_same():
+    sim, start = without_the_home("sound")
+    assert told(sim) is None
+    start()
+    sim.run_for(3)
+    assert told(sim) == CLOSED
 
 
-def test_nor_at_a_cut_off_site_that_restarts():
+def test_and_at_a_cut_off_site_that_restarts():
     sim = sited()
-    cut(sim)
+    heal = cut(sim)
     sim.run_for(3)
     publish(sim, CLOSED)
     sim.faults.inject("kill", sim.machines[HOME])()
     sim.run_for(5)
+    assert told(sim) is None
+    heal()
+    sim.run_for(8)
     assert told(sim) == CLOSED
+
+
+def test_nobody_waits_if_no_server_that_is_left_has_restarted():
+    sim = running(1, servers=3, for_s=3)
+    mend = sim.store.stop()
+    publish(sim, CLOSED)
+    sim.faults.inject("kill")
+    mend()
+    sim.run_until(lambda: sim.serving() and sim.record(0).unmerged, 10, "a doubt")
+    assert told(sim) == CLOSED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced-notice-in-doubt.md")
+def test_they_wait_for_a_notice_on_a_server_that_every_list_has_forgotten():
+    sim, _, restore = with_a_reply_at_a_passing_home(lambda sim: publish(sim, CLOSED))
+    sim.faults.inject("kill", sim.machines["s0"])
+    restore()
+    sim.watch.forget_epochs([sim.machines["s0"]])
+    sim.run_for(6)
+    assert told(sim) is None
 
 
 @pytest.mark.parametrize("damaged", [False, True])

@@ -115,7 +115,7 @@ class CellFiles:
         self._leftovers += taken_back
         self._unread = [part.file for part in found if part.file.unread]
         entries = [body[1:] for log in self._logs for body in read[log][0] if not body.startswith(MANIFEST)]
-        return Stored(entries, sound_logs and not self.lost, bool(self.lost))
+        return Stored(entries, sound_logs and not self.lost)
 
     def check(self) -> Iterator[int]:
         """Read the segments in steps, the latest first. Yields what each step cost, in bytes."""

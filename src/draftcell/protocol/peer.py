@@ -68,6 +68,7 @@ class Record(Struct, frozen=True, gc=False):
     former: tuple[tuple[str, Stamp], ...] = ()  # candidates, each with the second in which it left
     notice: Rank = (0, 0)  # of the latest that may have been published
     added: tuple[str, ...] = ()  # as candidates since the last census, and not merged yet
+    lapsed: tuple[str, ...] = ()  # servers that a doubt has done without, though they may have that notice
 
     @property
     def term(self) -> int:
@@ -434,7 +435,6 @@ class Witness(Message):
     dismisses: bool = False  # it is the primary, and no swap of its own can name the asker before that confirms a write
     damaged: bool = False  # its copy was whole until a write was torn, or a file was spoilt
     holds: bool = False  # any session
-    spoilt: bool = False  # it has lost writes that were synced
 
 
 class Fetch(Message):

@@ -336,15 +336,17 @@ def _following(poll: Poll, last: Record, new: Record) -> Record:
     """What a term that begins with a census takes over from the last record."""
     asked = tuple(name for name in poll.holders if name not in (poll.gone or ()))
     former = tuple((name, stamp) for name, stamp in last.former if name in asked and name not in poll.candidates)
-    return replace(new, found=last.found, open_lines=poll.open_lines, candidates=asked, former=former)
+    new = replace(new, found=last.found, lapsed=last.lapsed)
+    return replace(new, open_lines=poll.open_lines, candidates=asked, former=former)
 
 
 def _latest_notice(poll: Poll, claimed: Record, in_doubt: bool) -> Rank:
-    """An emptied or spoilt disk may have shared any notice with the missing server, as may each of a new cell's."""
-    empty = {member.name for member, each in poll.answers.items() if each.spoilt or not (each.whole or each.damaged)}
-    emptied = poll.record is None or not empty.isdisjoint(poll.record.savers)
-    known = (record.notice for record in (poll.record, poll.stored) if record)
-    return max([(claimed.term, 0) if in_doubt and emptied else (0, 0), *known])
+    """Any disk that has restarted may be an old one, and have shared a later notice with the missing server."""
+    last = poll.record
+    running = (last.primary, *last.backers) if last and not last.quorum else ()
+    restarted = not all(member in running and each.whole for member, each in poll.answers.items())
+    known = (record.notice for record in (last, poll.stored) if record)
+    return max([(claimed.term, 0) if in_doubt and restarted else (0, 0), *known])
 
 
 def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()) -> Claim:

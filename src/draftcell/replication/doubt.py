@@ -9,7 +9,7 @@ leaves open is each session's text. A session is therefore served only once it i
 
 Any other request is saved (`sessions.waits`) and told to wait. It leaves its session's rank and stamp as they were.
 The record names the missing server, so takeovers inherit the doubt. A full census ends it.
-That census does without a server that is no candidate, once it can hold nothing that anyone is owed.
+That census does without a server that is no candidate, once it can hold no reply that anyone is owed.
 The record also says what the doubt began from, since the missing server may know that those copies are short.
 Stamps change while a session waits, so in the end it is their ranks that tell them from what has been served since.
 """
@@ -221,8 +221,8 @@ class Doubt:
 
     def _lapsed(self) -> tuple[str, ...]:
         """The missing that only this doubt counts on, if all that they hold has expired and no wait keeps any of it."""
-        context, primary, record = self._context, self._primary, self._primary.membership.record
-        if self.left_s or not primary.notice.settled:
+        context, record = self._context, self._primary.membership.record
+        if self.left_s:
             return ()
         others = holders(context.candidates, [replace(record, unmerged=())], context.former(), context.in_fleet)
         lapsed = tuple(name for name in self.missing if name not in (*others, *record.site))
@@ -257,6 +257,8 @@ class Doubt:
     def _end(self) -> None:
         for name in self._given_up:
             self.met(name, None, None)
+        notice = self._primary.notice
+        notice.lapsed = tuple(dict.fromkeys(notice.lapsed + self._given_up))
         why = "was given up" if self._given_up else "has answered"
         self._context.log(f"no longer in doubt, as {' and '.join(self.missing)} {why}")
         self.missing, self._waiting, self._given_up = (), {}, ()
@@ -265,7 +267,7 @@ class Doubt:
 
     def void_waits(self) -> None:
         """Those of a doubt that has ended. They go on standing while `outsiders` may have their text."""
-        if not self._primary.outsiders.unheard():
+        if not (self._primary.outsiders.unheard() or self._primary.outsiders.with_notice):
             self.void(list(waits.standing(self._table.waits)))
 
     def void(self, standing: list[Wait]) -> None:

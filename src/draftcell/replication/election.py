@@ -164,9 +164,10 @@ class Election:
             self._named_in = stored
             return
         expired = stored and before and stored.dated == before.dated and stored.newer_than(before)
-        if context.copy.table and not expired and now >= self._offer_at:
+        wanted = stored and context.me.name in (*stored.added, *stored.lapsed)
+        if context.copy.table and (wanted or not expired) and now >= self._offer_at:
             self._offer_at = now + ABSENT_S
-            unknown = context.me.name not in context.candidates or (stored and context.me.name in stored.added)
+            unknown = wanted or context.me.name not in context.candidates
             for name in (name for name in context.candidates if unknown and name != context.me.name):
                 context.send(name, PreVote(context.cell, 0, offers=True))
 

@@ -35,7 +35,6 @@ class Standing(Struct, omit_defaults=True, gc=False):
     marked_under: dict[int, tuple[int, ...]] = {}  # the rest of each of `lines`, which has only clocks and marks
     served_under: Retention | None = None  # if it is not the record's
     absent: Absent | None = None
-    spoilt: bool = False
 
 
 _standings, _others = msgspec.msgpack.Decoder(Standing), msgspec.msgpack.Decoder(Piece | str)

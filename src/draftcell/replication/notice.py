@@ -1,12 +1,15 @@
 """Whether a cell in doubt has its latest notice, for which no phone can vouch.
 
-The record has that notice's rank. It may be out of date, since notices are published without the store if need be. But
-each was saved on two disks, so a census that lacks one has it unless another has lost it. A census that finds an
-emptied or spoilt disk therefore supposes a notice above all that it has (`claims`).
+The record has that notice's rank. It may be out of date, since notices are published without the store if need be.
+Each was saved on two disks, but nothing shows that a restarted disk is not an old one. A census that lacks a server
+therefore supposes a notice above all that it has (`claims`).
+
+A notice never expires. So a server that the doubt has done without still holds back the notice, and nothing else.
 """
 
 from draftcell.protocol.peer import OPERATOR, Rank, Wait
 from draftcell.replication.doubt import Doubt
+from draftcell.replication.holders import Former
 from draftcell.replication.membership import Membership
 from draftcell.sessions import lines, waits
 from draftcell.sessions.erasures import owner
@@ -16,9 +19,10 @@ from draftcell.sessions.table import Table
 class NoticeRank:
     """Owns what one primary's records say of the notice."""
 
-    def __init__(self, table: Table, membership: Membership, doubt: Doubt) -> None:
+    def __init__(self, table: Table, membership: Membership, doubt: Doubt, former: Former) -> None:
         self.latest = self._inherited = membership.record.notice
-        self.settled = False  # no missing server can have a later notice
+        self.lapsed = membership.record.lapsed
+        self._former = former
         self._table = table
         self._membership = membership
         self._doubt = doubt
@@ -30,13 +34,18 @@ class NoticeRank:
 
     def doubts(self, rank: Rank) -> bool:
         """Whether a missing server may have a later notice than the one of that rank."""
-        return bool(self._doubt.missing) and rank < self._inherited
+        return bool(self._doubt.missing or self.lapsed) and rank < self._inherited
+
+    def suppose_later(self) -> None:
+        """The census has left out a server that the claim had not."""
+        self.latest = self._inherited = max(self._inherited, (self._membership.record.term, 0))
 
     def saved(self, rank: Rank) -> None:
         """That is the latest on the cell's disks. Call this at every tick in which the cell is served."""
-        self.latest = max(self.latest, rank) if self._doubt.missing else rank
-        self.settled = not self.doubts(rank)
-        if self._doubt.missing:  # the missing server's may be current, so it must not expire
+        self.lapsed = tuple(name for name in self.lapsed if self.doubts(rank) and name not in self._former.heard)
+        unheard = self._doubt.missing or self.lapsed
+        self.latest = max(self.latest, rank) if unheard else rank
+        if unheard:  # the missing server's may be current, so it must not expire
             table = self._table
             wait = Wait(waits.LATEST_NOTICE, owner(OPERATOR), 0, None, table.line)
             if self._waited_in != table.clock:

@@ -25,7 +25,7 @@ ASKED_AT_ONCE = 8  # since each costs a handshake
 
 
 class Outsiders:
-    """Owns which of them one primary has heard. None is asked until a phone needs that."""
+    """Owns which of them one primary has heard. None is asked until a phone or the notice needs that."""
 
     def __init__(self, context: Context, primary: "Primary") -> None:
         self._context = context
@@ -33,6 +33,7 @@ class Outsiders:
         self._asked_at: dict[str, float] = {}
         self._waiting: set[bytes] = set()  # sessions
         self._first_asked_at: dict[str, float] = {}
+        self._remind_at = -inf
 
     @property
     def awaited(self) -> list[str]:
@@ -41,6 +42,17 @@ class Outsiders:
         if now > max(self._asked_at.values(), default=-inf) + AUDIT_S:
             return []
         return [name for name in self.unheard() if now > self._first_asked_at.get(name, inf) + GIVE_UP_S]
+
+    @property
+    def with_notice(self) -> list[str]:
+        """Those that may have a later notice than the cell."""
+        return [name for name in self._primary.notice.lapsed if name not in self._primary.former.heard]
+
+    def tick(self, now: float) -> None:
+        if now >= self._remind_at:
+            self._remind_at = now + GIVE_UP_S
+            for name in self.with_notice:
+                self._context.send(name, PreVote(self._context.cell, 0, founding=True))
 
     def give_up(self, names: frozenset[str]) -> None:
         self._primary.former.heard |= names
@@ -66,7 +78,7 @@ class Outsiders:
 
     def witnessed(self, name: str, witness: Witness) -> bool:
         """True if that answers a question from here."""
-        if witness.poll or name not in self._asked_at or name in self._named():
+        if witness.poll or name not in (*self._asked_at, *self.with_notice) or name in self._named():
             return False
         if not witness.holds:
             self._primary.former.heard.add(name)

@@ -80,7 +80,7 @@ class Primary:
         self.ageing = Ageing(context, self)
         self.doubt = Doubt(context, self, record)
         self.outsiders = Outsiders(context, self)
-        self.notice = NoticeRank(self.table, self.membership, self.doubt)
+        self.notice = NoticeRank(self.table, self.membership, self.doubt, self.former)
         self.site = Site(context, self)
         self.stand_in = StandIn(context, self)
         self.released = 0  # the last write that was
@@ -408,6 +408,8 @@ class Primary:
         counted = not self._inheritance.complete and self.census.taken_at >= self._inheritance.began_at
         complete = self._inheritance.review(self.membership.read_back, self.census.taken_at, missing)
         if counted:
+            if set(missing) - set(self.doubt.missing):
+                self.notice.suppose_later()
             self.doubt.counted(missing, self._inheritance.found)
             but = f" but {', '.join(missing)}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
@@ -467,7 +469,8 @@ class Primary:
         doubted = any(follower.doubted_version == membership.record.version for follower in listed)
         still_open = lines.still_open(self.table.lines)
         wanted = wanted and replace(wanted, unmerged=self.doubt.missing, found=self.doubt.found, open_lines=still_open)
-        wanted = wanted and self.former.named_in(replace(wanted, notice=self.notice.latest), membership.record)
+        wanted = wanted and replace(wanted, notice=self.notice.latest, lapsed=self.notice.lapsed)
+        wanted = wanted and self.former.named_in(wanted, membership.record)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
         membership.steer(now, wanted if may_swap else None, again=doubted)

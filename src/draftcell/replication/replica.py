@@ -63,7 +63,7 @@ class Replica:
     def awaited(self) -> list[str]:
         """The servers without whose answers the cell cannot be served, change its record or end its doubt."""
         if isinstance(self.role, Primary):
-            return self.role.doubt.awaited or self.role.outsiders.awaited
+            return self.role.doubt.awaited or self.role.outsiders.with_notice or self.role.outsiders.awaited
         return self.election.awaited if self.election else []
 
     def current(self, now: float) -> bool:
@@ -160,7 +160,7 @@ class Replica:
             unneeded_s = election.unneeded_s(sender, theirs, now)
             if unneeded_s is None or not len(copy.table):
                 return
-            awaited = any(copy.table.get(wait.session) for wait in standing(theirs.waits))
+            awaited = any(copy.table.awaited(wait.session) for wait in standing(theirs.waits))
             if not awaited and copy.outlived(theirs, unneeded_s):
                 role.discard()
             else:
@@ -213,7 +213,7 @@ class Replica:
         known = newest_of(self.record, context.rival)
         damaged = bool(copy.in_step_epoch) and not copy.whole
         witness = Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings, damaged=damaged)
-        witness.spoilt, witness.holds = copy.spoilt, bool(copy.table)
+        witness.holds = bool(copy.table)
         return witness
 
     def _won(self, claim: Claim) -> None:

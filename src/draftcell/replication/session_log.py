@@ -57,7 +57,6 @@ class SessionLog:
         self.table = Table(disk.archive(cell), erasures, self.births)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
-        self._spoilt = False
         self.in_step_epoch = 0  # the last in which it held all that its primary did
         self.in_step_seq = 0  # and up to which write. It is saved only along with other changes.
         self.removed: Removal | None = None  # if it was dropped with its cell, until it is whole again
@@ -92,11 +91,6 @@ class SessionLog:
             self.erase(owners(erasures.packed()))
         elif not intact:
             self.save([])
-
-    @property
-    def spoilt(self) -> bool:
-        """It is known to have lost writes that were synced, and has not caught up since."""
-        return self._spoilt and not self.whole
 
     @property
     def purging(self) -> bool:
@@ -195,7 +189,7 @@ class SessionLog:
             head, used = texts.split(session.head)
             pieces.append(replace(session.piece(0), head=head))
             blocks |= used
-        standing = replace(self._standing_with(table.lines), whole=False, spoilt=True, waits=table.waits)
+        standing = replace(self._standing_with(table.lines), whole=False, waits=table.waits)
         return [encode(entry) for entry in (standing, *blocks.values(), *pieces)]
 
     def stall(self) -> None:
@@ -231,7 +225,6 @@ class SessionLog:
         if unreadable:
             logger.error("cell %d: its copy is not whole, as %d log entries cannot be read", self._cell, unreadable)
         table.archive.load()
-        self._spoilt |= stored.spoilt or unreadable > 0
         if not (intact := stored.intact and not unreadable):
             for name, session in archived.items():  # the log may still have what the archive has lost
                 if table.get(name) is None:
@@ -246,7 +239,6 @@ class SessionLog:
         return intact
 
     def _take_standing(self, entry: Standing) -> None:
-        self._spoilt = entry.spoilt
         self.record, self.whole, self.removed, self.table.clock = entry.record, entry.whole, entry.removed, entry.clock
         self.in_step_epoch, self.in_step_seq = entry.progress
         self.served_under, self.absent = entry.served_under or _retention(entry.record), entry.absent
@@ -259,7 +251,6 @@ class SessionLog:
     def _standing_with(self, news: Lines) -> Standing:
         pairs = {line: state[:2] for line, state in news.items()}
         standing = Standing(self.record, self.whole, self.table.clock, self.progress, self.removed, pairs)
-        standing.spoilt = self.spoilt
         standing.marked_under = {line: state[2:] for line, state in news.items() if state[2:]}
         standing.served_under = None if self.served_under == _retention(self.record) else self.served_under
         standing.absent = self.absent

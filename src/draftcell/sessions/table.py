@@ -157,7 +157,7 @@ class Table:
         marks, pieces = lines.marks_of(lines.news(self.lines, theirs)), []
         rising = marks.items() - self.marks.items()
         for wait, second in waits.standing(waits.living(self.waits, marks) if rising else {}).items():
-            session = self._awaited(wait.session)
+            session = self.awaited(wait.session)
             if session is None or not lines.expired(session.touched, marks):
                 continue
             if lines.expired(session.touched, waits.gone_before(self.waits, wait)):
@@ -288,7 +288,7 @@ class Table:
             return False
         return self.births.spare(self.erasures, session.head.phone, piece)
 
-    def _awaited(self, name: bytes) -> Session | None:
+    def awaited(self, name: bytes) -> Session | None:
         if name != waits.LATEST_NOTICE:
             return self.get(name)
         return max(self.owned_by({owner(OPERATOR)}), key=lambda session: session.rank, default=None)

@@ -94,12 +94,12 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
         who = "requests that no phone vouches for" if doubt.left_s else "replies that it lacks"
         awaited = cell.replica.awaited
         yield Concern("doubt", f"a cell is in doubt, so {who} wait for {lacking(awaited)}", number, _only(awaited))
-        if cell.serving and service.session_manager.board.doubted:
-            text = "its notice may have been replaced, so riders wait for it; publish it again with `draftcell notice`"
-            yield Concern("doubt", text, number, _only(awaited))
     elif awaited := service.primary.outsiders.awaited:
         text = f"resumes of text that cell {number} lacks wait for {lacking(awaited)}"
         yield Concern("doubt", text, number, _only(awaited))
+    if cell.serving and service.session_manager.board.doubted:
+        text = "its notice may have been replaced, so riders wait for it; publish it again with `draftcell notice`"
+        yield Concern("doubt", text, number, _only(cell.replica.awaited))
     if shares.url and now - shares.heard_at > LASTING_S:
         silent = f"the shaper of cell {number} has not answered for {now - shares.heard_at:.0f} s"
         silent += f" ({shares.trouble})" if shares.trouble else ""

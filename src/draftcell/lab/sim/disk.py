@@ -66,7 +66,6 @@ class CellContents:
         self.erasures = b""  # only at `ERASURES`
         self.candidates: Candidates = {}  # only at `CANDIDATES`
         self.intact = True
-        self.spoilt = False  # by more than a torn write
         self.memory = Memory()
 
     @property
@@ -76,13 +75,13 @@ class CellContents:
     def copy(self) -> Self:
         other = type(self)()
         other.logs, other.archived = [list(log) for log in self.logs], dict(self.archived)
-        other.memory, other.intact, other.spoilt = self.memory, self.intact, self.spoilt
+        other.memory, other.intact = self.memory, self.intact
         other.erasures, other.candidates = self.erasures, self.candidates
         return other
 
     def lose_a_frame(self, rng: random.Random) -> bytes | None:
         """As one bad bit does, most often at an end of the log. Returns the session that was hit, if any was."""
-        self.intact, self.spoilt, log = False, True, rng.choice([log for log in self.logs if log])
+        self.intact, log = False, rng.choice([log for log in self.logs if log])
         if self.archived and rng.random() < 0.3:
             return self.archived.pop(rng.choice(list(self.archived))).session
         pieces = [at for at, entry in enumerate(log) if logged([entry], Piece)]
@@ -184,9 +183,7 @@ class Folder:
         self._start()
 
     def load(self) -> dict[int, Stored]:
-        return {
-            cell: Stored(held.entries, held.intact, held.spoilt) for cell, held in self.contents.items() if held.entries
-        }
+        return {cell: Stored(held.entries, held.intact) for cell, held in self.contents.items() if held.entries}
 
     def load_erasures(self) -> bytes:
         return self.contents[ERASURES].erasures if ERASURES in self.contents else b""
@@ -242,7 +239,7 @@ class Folder:
             if compaction.rotate:
                 contents.logs.append([])
             if compaction.trim:
-                contents.logs, contents.intact, contents.spoilt = contents.logs[-1:], True, False
+                contents.logs, contents.intact = contents.logs[-1:], True
         contents.logs[-1].extend(write.entries)
         if self.on_synced is not None:
             self.on_synced(write.cell, write.entries, compaction.archive.added if compaction else [])
