@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from simulated import LONG, Probe, events, fleet, running
 
+from draftcell.client.links import CALL
 from draftcell.engine.limits import Limit
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import FLOOR_SHARE, PROMISED_WAIT_S, SEAT_KEPT_S
@@ -109,6 +110,7 @@ def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up
     else:
         monkeypatch.setattr("draftcell.engine.seating.seats.MAX_ADMITTED", 12)
     for phone in range(12):
+        sim.riders[phone].phone.links.send(CALL)  # or one that was resting would have been silent for longer
         sim.riders[phone].leave()
     sim.run_for(silent_s)
     mover = Probe(sim)
