@@ -6,6 +6,21 @@ Found by: `chaos`
 
 ## What is still open
 
+These failed at d6230576, or in the sweep of 957b61d8. The seeds of the later tables that were replayed there and are not listed pass. Of 39 fresh fleets with caches and one fault at a time, none failed at b2a8bb2f.
+
+| Seeds | What the check says | Cause |
+| --- | --- | --- |
+| 77001315 `third`, 60005946 `hub` | Waits of 4.0 and 2.4 s | A return to a home whose verifier is slow |
+| 102000166 `hub`, 60004146 `notices` | Waits of 2.04 and 2.004 s | Each was just before a return home. Not traced further. |
+| 82000005 `sited` | A resume 12.7 s late | A phone waited out a doubt. |
+| 101001146 `models` | Not home in 30 s | The home was still draining, while replies of the old model ran. |
+| 101000691 `second`, 60004939 `notices` | The same | The first took 31 s, after a slow spell of its home's verifier. Not traced further. |
+| 102000132 `notices` | A cell had 15 of its 16 notices | Not traced |
+
+Mended since the tables below are [60002026 and 101000490](small-worker-starves.md), [82000124](first-poll-drops-texts.md), [91000157](newcomers-prefixes-hold-a-move.md) and [65000179](deaf-primary-misleads-the-election.md).
+
+## Left open by 0.5.0
+
 Only the first row is about text. Most of the rest is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.
 
 | Seeds | What the check said | Cause |

@@ -106,3 +106,11 @@ def test_what_a_cell_counts_on_stands_until_its_new_primary_has_a_plan(planned):
     desk.lender.stock(Warm(0, 2, [], [], 0, False, planned=planned), 0, True, False)
     kept = desk.lender.texts.live(desk.world.now), desk.lender.hosted, desk.prefill.budget.owed(1, desk.world.now)
     assert kept == ((0, 0, 0) if planned else (1, 1, 300))
+
+
+def test_a_deposed_primary_keeps_room_for_what_it_was_checking():
+    desk = Desk()
+    text = desk.prefill.cache.open(b"a", REQUEST)
+    text.live_until = 1000
+    desk.lender.texts.keep(0, text, 0.0, hosted=False)
+    assert (desk.lender.texts.live(1.0), desk.lender.texts.live(4.0)) == (1, 0)

@@ -9,6 +9,7 @@ SEEDS = {
     "and with one slot, the busy one keeps its times": (60002026, "hub"),
     "helpers keep their texts through a failover": (82000124, "notices"),
     "newcomers' notices keep no cell from home": (91000157, "notices"),
+    "the warm standby takes over from a deaf primary": (65000179, "hub"),
 }
 
 

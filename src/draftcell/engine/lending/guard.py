@@ -303,14 +303,16 @@ class Guard:
         self._claim(survey, plan, now)
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
+        unheard = not set(pool.cell.standbys) <= set(pool.names)  # it may still be the warmer, and this server deaf
         for row, helper in enumerate(survey.helpers, start=1):
+            cold = bool(plan.slow[row]) or (helper.cold and unheard)
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
             helper.lendable[survey.seats], helper.outrun = lendable[row], row in plan.outrun
             sessions = int(np.count_nonzero(placement.host == helper.number))
-            if (helper.sessions and not sessions) or helper.cold != plan.slow[row] or not self._helpers.planned:
+            if (helper.sessions and not sessions) or helper.cold != cold or not self._helpers.planned:
                 helper.poll_at = now  # it may be waiting to stop, or about to stand for election
-            helper.sessions, helper.cold = sessions, bool(plan.slow[row])
+            helper.sessions, helper.cold = sessions, cold
         placement.invited = list(compress(survey.helpers, plan.invited[1:]))
         placement.least_hosting_s = pool.least_hosting_s
         hosts = (pool.speeds[row] for row in np.flatnonzero(pool.hosted).tolist() if row != HOME)

@@ -106,10 +106,11 @@ class GuestTexts:
     def keep(self, cell: int, text: CachedText, now: float, hosted: bool) -> None:
         """This server has stopped leading the cell. The next primary counts on it for the texts that are `hosted`."""
         self.cells[cell].cold = False
+        checked = hosted or now < text.live_until  # the next primary may choose it even if it was not told to
         excerpt = Excerpt(text.entry.key, text.request, 0, text.tokens.tobytes(), hash_of(text.tokens))
         if (kept := self.extend(cell, excerpt, now)) is not None:
             self._queue.remove(kept)
-            kept.rank, kept.live_until = Rank.NEEDED, now + LIVE_S if hosted else kept.live_until
+            kept.rank, kept.live_until = Rank.NEEDED, now + LIVE_S if checked else kept.live_until
             self.cells[cell].sessions += hosted
 
     def recall(self, cell: int, sessions: Iterable[Session], now: float) -> None:

@@ -1,0 +1,21 @@
+# A cold standby took over from a deaf primary
+
+State: fixed
+
+Found by: `chaos`, in seed 65000179 of the fleet `hub`
+
+## How it showed
+
+Without lending, a reply resumed after 5.5 s on a standby that had little of the text. The other had nearly all of it.
+
+## What caused it
+
+A primary tells a standby that it is cold only beside a warmer one that it hears. So one that goes deaf can lose the warm one first, and withdraw the other's warning. That was read from the code, and not seen in the seed's messages.
+
+## The fix
+
+The warning stands while a listed standby is unheard. The warm standby then has the cell in that seed, though by a handover, since the run shifts. No cost was measured.
+
+## The test
+
+`tests/sim/test_small_workers.py`.
