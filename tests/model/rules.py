@@ -365,10 +365,11 @@ class Fleet:
         if not term.lead.doubt or key in term.lead.cleared or (not row and self.broken("unknown-served")):
             return "no doubt"
         vouched = ask.vouch is term or (ask.vouch and self.broken("any-term") and ask.vouch.cell == term.cell)
-        if vouched and (begins(text, ask.text) or self.broken("unmatched")):
+        if vouched and ((begins(text, ask.text) and (row or not ask.admitted)) or self.broken("unmatched")):
             return "a vouch"
         if self.aged(term) or (self.broken("clear-young") and self.now(term)[1] == R):
-            matched = all(begins(text, named) for each, named in term.folder.waits if each == key)
+            lacking = ask.admitted and not row and not self.broken("admission-lapses")
+            matched = all(begins(text, named) and not lacking for each, named in term.folder.waits if each == key)
             if (
                 (matched or self.broken("clear-short"))
                 if not self.broken("age-clears-unknown-only")
@@ -529,7 +530,7 @@ class Fleet:
         if not begins(row and row.text, ask.text):
             return ERROR
         if not row or row.text is None:
-            if ask.origin is not None and key in term.folder.rows:
+            if ask.admitted or (ask.origin is not None and key in term.folder.rows):
                 return ERROR
             row = self.made(term, key, ())._replace(moves=old.moves + 1 if (old := term.folder.rows.get(key)) else 0)
         self.see(f"cleared by {why}"), self.take(term, key, ask, row, replaced)

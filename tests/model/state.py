@@ -12,7 +12,8 @@ WAIT, ERROR = "wait", "error"
 # `left` is the other cell's stamp as the copy was handed to it, and `moves` counts the cells that have taken it.
 Row = namedtuple("Row", "text rank stamp names engine born write old moves left", defaults=[None, 0, None])
 Old = namedtuple("Old", "line second progress")  # of a session, when its folder was converted
-Ask = namedtuple("Ask", "text vouch ticket origin")  # `text` stands for `position` and `text_hash`
+# `text` stands for `position` and `text_hash`. A request for a reply that was `admitted` has no prompt.
+Ask = namedtuple("Ask", "text vouch ticket origin admitted")
 
 
 class Thing:

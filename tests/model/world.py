@@ -47,6 +47,10 @@ class World(Fleet):
             if joins:
                 phone.text, phone.home, phone.knows = ack.row.text, ack.cell, True
 
+    def admitted(self, key):
+        """The first two riders always send the prompt, as an app does that asks again."""
+        return key[1] > 1 and self.phones[key].knows and self.phones[key].home is not None
+
     def ask(self, rider, which=0, first=ALL, second=ALL, late=False):
         phone = self.phones[key := self.keys[rider]]
         if not (term := self.term(phone.cell, which)):
@@ -57,9 +61,16 @@ class World(Fleet):
         vouch = phone.vouches and (phone.knows or self.broken("any-process")) and (above or self.broken("any-epoch"))
         phone.ticket += vouch and not self.broken("old-ticket")
         phone.sent += [term] if to is term else [term, to]
-        ask = Ask(phone.text, to if vouch else None, phone.ticket, None if phone.home == phone.cell else phone.home)
+        origin, admitted = None if phone.home == phone.cell else phone.home, self.admitted(key)
+        ask = Ask(phone.text, to if vouch else None, phone.ticket, origin, admitted)
         self.flying.append(Thing(key=key, row=None, ask=ask, term=term, at=self.real_s))
         reply = self.answer(term, key, ask, first, second)
+        if reply == WAIT and term.lead.doubt and origin is None:
+            phone.put_off = term, self.judge.served[term.cell] + self.retention(term.folder)
+        elif reply == ERROR and admitted and not phone.text and origin is None and term.lead.doubt:
+            by, until = vars(phone).get("put_off", (None, 0))
+            if by is term and self.judge.served[term.cell] <= until and key not in term.folder.rows:
+                self.judge.fail("denied", key)  # though the missing server may have her admission
         if reply not in (None, WAIT):
             if any(reply == ERROR or not begins(reply.text, debt.text) for debt in self.judge.owed(key)):
                 self.judge.fail("denied", key)
@@ -237,19 +248,25 @@ class World(Fleet):
         if (term := self.term(cell, which)) and self.server(at).up:
             self.meet(term, self.server(at))
 
+    def lapses(self, term):
+        """A missing server may be left out with no operator's word, once it can hold nothing that anyone is owed."""
+        rows = term.folder.rows
+        matched = all(key in rows and begins(rows[key].text, text) for key, text in term.folder.waits)
+        return (self.aged(term) or self.broken("lapse-young")) and (matched or self.broken("lapse-unmatched"))
+
     def census(self, cell, which=0, without=False):
         """Doubt ends, and the line goes on. `without` gives up a server that is down."""
         term, up = self.term(cell, which), self.ring(cell, 0)
-        complete = term and term.lead.doubt and len(up) >= len(self.servers) - without
+        complete = term and term.lead.doubt and len(up) >= len(self.servers) - (without or self.lapses(term))
         if (
             complete
             and all(s.folders[cell].promised <= term.epoch for s in up)
             and (self.broken("deposed-census") or self.write(term))
         ):
             for server in self.servers:
-                if not server.up:
+                if without and not server.up:
                     self.judge.spoiled(cell, server.at, given_up=True), self.flying.clear()
-                elif server is not term.server:
+                elif server.up and server is not term.server:
                     server.seats[cell] in term.listed or self.seat(term, server)
                     self.broken("census-unmerged") or self.merge(term, server)
             term.lead.doubt = False
@@ -384,6 +401,7 @@ class World(Fleet):
             has = begins(row and row.text, phone.text) and not any(
                 self.erased(s, key, row) for s in self.servers if row
             )
+            has = has and (row or not self.admitted(key))
             if (has and (not (row and row.left) or self.judge.owed(key))) or dead is None:
                 self.judge.fail("starved")
             self.see("excused: a rider waits for the dead server, naming text that her cell lacks")
