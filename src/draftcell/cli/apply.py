@@ -10,7 +10,7 @@ import msgspec
 
 from draftcell import __version__
 from draftcell.admin.causes import some
-from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, answering
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, alive, answering
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
@@ -67,12 +67,12 @@ async def apply_file(
     async with opened_for_command(file.own.records) as store, AdminClient(fleet) as admin:
         shelf, down = Shelf(store, file.own), None
         try:
-            found = await shelf.read()
+            found, lineage = await shelf.read(), await store.read(LINEAGE)
         except StoreError as error:
-            found, down = Shelved(None, Sealed(), None), error
+            found, lineage, down = Shelved(None, Sealed(), None), None, error
         servers = _servers(fleet, *[file.fleet(found.edition)] if found.edition else [])
         answers: Answers = await admin.statuses(servers.values())
-        _check_release(answers, None if down else decoded(await store.read(LINEAGE), Lineage))
+        _check_release(answers, decoded(lineage, Lineage))
         answers, known = await _survey(admin, file, servers, found, answers)
         only_names = bool(known) and all(each.settings | NO_NAMES == file.shared | NO_NAMES for each in known)
         if down and not only_names:
@@ -83,25 +83,34 @@ async def apply_file(
         # A server obeys a revocation whatever else it lacks, so none may keep the others from it.
         if not (only_names and edition not in known and answering(answers)):
             await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
-        if not known and UNKNOWN not in over and await store.read(LINEAGE):
+        if not known and UNKNOWN not in over and lineage:
             why = "no server answers and the record store has no settings, so nothing shows what this would delete"
             raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
         if check:
             return 0
-        # Servers take nothing from a new store until it is adopted.
-        direct = bool(down or (only_names and answering(answers) and not await store.read(LINEAGE)))
-        if not (down or shelf.holds(found, edition) or await shelf.write(found, edition)):
-            raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
+        try:
+            if not (down or shelf.holds(found, edition) or await shelf.write(found, edition)):
+                raise UserError("the record store's settings changed meanwhile, so nothing was applied. Run this again")
+        except StoreError as error:  # one that is over its quota still answers reads
+            if not (only_names and answering(answers)):
+                raise
+            down = error
     told = [server for name, server in servers.items() if name in answering(answers) or fleet.server(name)]
     if down:
         print("the record store does not answer, and gets the edition once it does")
-    if direct:
+    # Servers take nothing from a new store until it is adopted.
+    if direct := bool(down or (only_names and answering(answers) and not lineage)):
         answers = await _give(fleet, told, edition)
     # A file that named an edition which nothing has could not be applied again.
     kept = not down or any(status.edition == edition.id for status in answering(answers).values())
     if kept and (trouble := file.note_base(edition.id)):
         print(trouble, file=sys.stderr)
-    return _report(fleet, edition, answers if direct else await reload_all(fleet, told))
+    if not direct:
+        answers = await reload_all(fleet, told)
+        taken = {name for name, status in answering(answers).items() if status.edition == edition.id}
+        if only_names and (behind := [servers[name] for name in alive(answers) if name not in taken]):
+            answers = {**answers, **await _give(fleet, behind, edition)}  # they may not reach the store
+    return _report(fleet, edition, answers)
 
 
 async def _give(fleet: Fleet, servers: list[ServerSettings], edition: Edition) -> Answers:
