@@ -149,9 +149,9 @@ class Roll:
         if kept := self._unchanged():
             raise StoppedError(f"all are done but {some(kept)}: {self._needed[kept[0]]}")
         passed = [name for name in chosen or self._answers if self._start(name) in (None, progress.starts.get(name))]
-        overdue = [name for name in passed if name not in self._without]
-        if path and overdue and progress.of_model and self._fleet.edition:
-            await leave_word(path, self._fleet, overdue, self._up)
+        if path and progress.of_model and self._fleet.edition:
+            unchosen = [name for name in self._answers if chosen and name not in chosen]
+            await leave_word(path, self._fleet, [*self._without, *unchosen], self._up)
         self._progress = Progress(run=progress.run)
         await self._save()
         self._say(f"{len(self._back)} restarted" + f"; passed over {some(passed)}" * bool(passed))

@@ -8,7 +8,7 @@ from draftcell.admin.causes import some
 from draftcell.admin.client import AdminClient, answering
 from draftcell.cli.apply import apply_file
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
-from draftcell.cli.overdue import leave_word
+from draftcell.cli.overdue import leave_word, same_models
 from draftcell.cli.restart import WHOLE_WITHIN_S, roll
 from draftcell.editions.current import current_fleet, fleet_in_force
 from draftcell.protocol.admin import ServerStatus
@@ -56,15 +56,13 @@ async def _switch(path: Path, fleet: Fleet, without: list[str], timeout_s: float
             if code := await roll(fleet, outdated, without, timeout_s=timeout_s):
                 return code
             running = await _running(fleet)
-    later = await fleet_in_force(path)  # there may have been another kind of edit since, such as a revocation
-    if (later.model, later.pilot, later.servers) == (fleet.model, fleet.pilot, fleet.servers):
+    if same_models(fleet, later := await fleet_in_force(path)):
         fleet, running = later, await _running(later)
     for engine in dict.fromkeys(status.engine for status in running.values() if status.engine):
         print(f"[{engine}] runs on {some([name for name, status in running.items() if status.engine == engine])}")
     done = {name for name, status in running.items() if status.edition == fleet.edition and not status.outdated}
     left = [name for name in fleet.ring if name not in (*done, *without)]
-    if left:
-        await leave_word(path, fleet, left, running)
+    await leave_word(path, fleet, without, running)
     if drained := [name for name in left if name in running and running[name].draining]:
         print(f"{some(drained)} will change when the drain ends, since it was passed over", file=sys.stderr)
     if absent := [name for name in left if name not in drained]:

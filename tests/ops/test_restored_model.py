@@ -1,0 +1,25 @@
+"""No backup brings back a model that the fleet has finished changing from."""
+
+import shutil
+
+import pytest
+from ops.test_outgoing_model import NEW, apply, engine
+from real_fleet import real_fleet, until
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("command", ["switch-model", "restart"])
+def test_folders_from_before_their_turn_follow_a_finished_change_of_model(tmp_path, command):
+    with real_fleet(tmp_path, workers={"b": 2}) as fleet:
+        apply(fleet, model=NEW)
+        for name in "ab":
+            shutil.copytree(tmp_path / name, tmp_path / f"backup-{name}")
+        assert fleet.run(command, within_s=240).returncode == 0
+        for name in "abc":
+            fleet.kill(name)
+        for name in "ab":
+            (tmp_path / name).rename(tmp_path / f"lost-{name}")
+            (tmp_path / f"backup-{name}").rename(tmp_path / name)
+        for name in "abc":
+            fleet.start(name)
+        until(lambda: all("seed 2" in engine(fleet, name) for name in "abc"), 90)
