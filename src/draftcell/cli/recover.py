@@ -14,9 +14,11 @@ from draftcell.cli.options import (
     named_server,
 )
 from draftcell.editions.current import current_fleet
+from draftcell.editions.edition import Edition
 from draftcell.errors import UserError
+from draftcell.protocol.admin import ServerStatus
 from draftcell.replication.claims import NEEDS_SITE
-from draftcell.settings import CellSettings, Fleet
+from draftcell.settings import CellSettings, Fleet, edition_number
 
 LOOK_EVERY_S = 0.2
 
@@ -65,9 +67,9 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
             up = answering(answers)
             silent_before, silent = silent, answers.keys() - up.keys()
             reports = [report for status in up.values() for report in status.cells]
-            removed = (name for each in reports for name in each.awaited if fleet.server(name) is None)
-            gone = list(dict.fromkeys([*gone, *removed]))
-            waiting = {each.cell for each in reports if set(each.awaited).intersection(gone)}
+            if unlisted := {name for each in reports for name in each.awaited if not fleet.server(name)} - set(gone):
+                gone = [*gone, *sorted(await _removed(admin, fleet, up, unlisted))]
+            waiting = {each.cell for each in reports if set(each.awaited).intersection((*gone, *unlisted))}
             for view in (view for view in overview(fleet, answers).cells if view.cell in holders):
                 down = ", ".join(name for name in holders[view.cell] if name in silent & silent_before)
                 if view.serving and view.cell not in waiting:
@@ -85,6 +87,19 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
             await asyncio.gather(*calls)
             await asyncio.sleep(LOOK_EVERY_S if holders else 0)
     return done
+
+
+async def _removed(admin: AdminClient, fleet: Fleet, up: dict[str, ServerStatus], unlisted: set[str]) -> set[str]:
+    """A server that these settings lack may be new, since this machine's file and a restored store can be old."""
+    for name, status in up.items():
+        if edition_number(status.edition) < edition_number(fleet.edition):
+            continue
+        if status.edition != fleet.edition or any(each.cause == "settings" and each.undone for each in status.concerns):
+            return set()
+        if not status.edition:  # so it goes by its own file
+            own = await admin.get(named_server(fleet, name), "/settings", Edition)
+            unlisted = unlisted - {server["name"] for server in own.settings["servers"]}
+    return unlisted
 
 
 async def _give_up(admin: AdminClient, fleet: Fleet, cells: list[CellSettings], gone: list[str]) -> None:

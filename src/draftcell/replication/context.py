@@ -71,7 +71,11 @@ class Context:
         self._gone = frozenset(names), self.clock.time() + AUDIT_S
 
     def in_fleet(self, name: str) -> bool:
-        return name in self.servers()
+        """A server that this one's edition lacks may have been added since, if a primary has heard of a later one."""
+        if name in self.servers():
+            return True
+        records = filter(None, (self.copy.record, self.stored.record))
+        return any(record.retention[0] > self.condition().edition for record in records)
 
     def longest_round_trip_s(self, names: Iterable[str]) -> float:
         """What a timer that waits for these servers adds."""

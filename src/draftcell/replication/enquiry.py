@@ -40,7 +40,7 @@ class Enquiry:
 
     @property
     def holders(self) -> tuple[str, ...]:
-        return tuple(sorted((self._knowing | self._remembered - self._blank).intersection(self._context.servers())))
+        return tuple(sorted(filter(self._context.in_fleet, self._knowing | self._remembered - self._blank)))
 
     def awaited(self, now: float) -> tuple[str, ...]:
         if self._added and not self.holders and now > self._began_at + GIVE_UP_S:

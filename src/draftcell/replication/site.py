@@ -89,7 +89,7 @@ class Site:
     def _has_dropped(self, name: str, site: tuple[str, ...]) -> bool:
         follower = self._primary.in_sync.followers.get(name)
         said = follower is not None and follower.condition is not None and follower.condition.site != site
-        return said or name == self._context.me.name or name not in self._context.servers()
+        return said or name == self._context.me.name or not self._context.in_fleet(name)
 
     def _trusted(self) -> list[Follower]:
         primary = self._primary
