@@ -23,6 +23,12 @@
       register: version
       changed_when: false
       tags: program
+    - name: Ask which releases are running
+      ansible.builtin.command: draftcell status --json
+      register: overview
+      changed_when: false
+      failed_when: false # as when no server has started yet
+      tags: program
 
 - name: Set up the servers
   hosts: servers
@@ -37,6 +43,9 @@
     # A process that crashes before an upgrade's restart must come back as it was, so each release has its own folder.
     release: "{{ opt }}/releases/{{ hostvars.localhost.version.stdout }}"
     wheel: "draftcell-{{ hostvars.localhost.version.stdout }}-py3-none-any.whl"
+    # Once any server runs this release, no older one can start. So a server that missed the upgrade must switch.
+    upgraded: >-
+      {{ ('"release": "' ~ hostvars.localhost.version.stdout ~ '"') in hostvars.localhost.overview.stdout }}
   tasks:
     - name: Add the user
       ansible.builtin.user:
@@ -75,12 +84,12 @@
               && bin/pip install -c constraints.txt {{ (wheel ~ '[' ~ extras ~ ']') | quote }}
           register: pip
           changed_when: "'Successfully installed' in pip.stdout"
-        - name: Name it as the next program, and as the one in use if there is none
+        - name: Name it as the next program, and as the one in use if there is none or the fleet runs it
           ansible.builtin.shell:
             chdir: "{{ opt }}"
             cmd: >-
               umask 022 && mkdir -p bin && ln -sf {{ release | quote }}/bin/draftcell next
-              && { test -e bin/draftcell || ln -Pf next bin/draftcell; }
+              && { {% if not upgraded | bool %} test -e bin/draftcell || {% endif %} ln -Pf next bin/draftcell; }
           changed_when: false
 
     - name: Make the folders
