@@ -163,3 +163,18 @@ def test_of_a_rush_that_piled_up_behind_a_late_tick_only_a_few_are_let_in_before
     sim.run_for(0.2)
     refusals = [refusal.reason for probe in probes for refusal in probe.all(wire.Refuse)]
     assert refusals == [Limit.CPU] * (len(probes) - RUSH)
+
+
+def test_a_hub_keeps_its_cells_through_a_busy_second_beside_idle_standbys_that_are_no_quicker():
+    riders, hub = {"count": 60, "cells": 2, "reply_tokens": 3000}, {"server": 0, "cells": [0, 1]}
+    sim = running(riders, stations=[hub], fixed_ms=30, hardware=SOUND, for_s=4)
+    process = sim.primary().process
+    for _ in range(3):
+        process.pause()
+        sim.run_for(0.33)
+        process.busy_s += 0.33
+        process.resume()
+        sim.run_for(0.015)
+    sim.run_for(1)
+    assert [sim.record(cell).epoch for cell in (0, 1)] == [1, 1]
+    sim.conclude()

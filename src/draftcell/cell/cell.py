@@ -103,7 +103,8 @@ class Cell:
                 if self.serving and seats.served_s < ABSENT_S:
                     self._relayed.bridge(seats.by_phone, now)
                 self._relayed.release_bridges(seats.by_phone, now)
-                service.consider_handover(now, self.condition(), bool(self._relayed), self._relayed.bridged)
+                own = replace(self.condition(), resumes_s=self._resume_cost.latest_s * len(self.connections))
+                service.consider_handover(now, own, bool(self._relayed), self._relayed.bridged)
         if now >= self._listen_at:
             self._listen_at = now + LATE_S
             self.relay.report_strays(now)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from draftcell.cell.handover.handover import OUTPACED, STALLING, SWAMPED, Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, UNSHAPED_S, Load, Plight, rides_out
+from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, UNSHAPED_S, Load, Plight, far_slower, rides_out
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
 from draftcell.control.estimates.cpu import TICK, Heir
@@ -250,14 +250,14 @@ class Service:
         unshaped = self.shares.stuck_s(now) > 0 and now > self.shares.heard_at + UNSHAPED_S + ANSWER_S
         stalls = self._resources.stalls
         may_pass = stalls.repeated_s > HEARTBEAT_S if stalls.crawling else own.starved
-        plight = self._plight(now, relays)._replace(second=second, unshaped=unshaped, may_pass=may_pass)
+        plight = self._plight(now, own, relays)._replace(second=second, unshaped=unshaped, may_pass=may_pass)
         self.handover.consider(now, own, plight)
         if self.handover.reason:
             self._resources.leaving = self._context.cell, now
         self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving
         self.scheduler.deadlines.outgrown = self.guard.outgrown
 
-    def _plight(self, now: float, relays: list[str]) -> Plight:
+    def _plight(self, now: float, own: Condition, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
         runner, stalls = self._resources.loop.runner, self._resources.stalls
         wait_s, awake_s = self.scheduler.longest_wait_s(now), now - stalls.woke_at
@@ -265,7 +265,7 @@ class Service:
         disk_s = max(self._context.copy.stalled_s(now) - STEPS * stalls.late_s, 0.0)
         held_s = max(self.primary.unconfirmed_s(now) - STEPS * stalls.late_s, 0.0)
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
-        swamped = self._swamped(now, wait_s)
+        swamped = self._swamped(now, own, wait_s)
         delays_s = {
             STALLING: stalls.repeated_s,
             SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * stalls.crawling) * swamped,
@@ -303,10 +303,11 @@ class Service:
         late = probing or prefill.queue.tokens(Rank.URGENT, in_time) > in_time
         return room * (late and any(each.condition.room >= room for each in self.handover.successors.listed))
 
-    def _swamped(self, now: float, wait_s: float) -> bool:
+    def _swamped(self, now: float, own: Condition, wait_s: float) -> bool:
         """Any heir is at first. Of several cells, the last to come goes first, unless none has time to wait.
 
         Only then do a hub's cells go, since its workers cannot see each other's moves, and its heirs are often smaller.
+        A rush or one bad second is over sooner than a move, so it is the host or the CPU itself that must be to blame.
         """
         resources, stalls, cpu = self._resources, self._resources.stalls, self._resources.cost.cpu
         if self.primary.epoch > 1 and now < self._began_at + PROMISED_RESUME_S:
@@ -314,7 +315,8 @@ class Service:
         ahead = resources.loop.schedulers[::-1].index(self.scheduler)
         due = resources.shortage.swamped_s > PROMISED_RESUME_S * ahead and not self._siblings()
         round_s = resources.seats() / max(cpu.turns_s, 1)
-        pressed = stalls.crawling and wait_s > LONGEST_WAIT_S
+        slower = (far_slower(own, each.condition) for each in self.handover.successors.listed)
+        pressed = stalls.crawling and wait_s > LONGEST_WAIT_S and (stalls.lost_s > LONGEST_WAIT_S or any(slower))
         return pressed or (due and not rides_out(stalls.late_s, stalls.lost_s, round_s, cpu.rest_s))
 
     def _siblings(self) -> list[CellSettings]:

@@ -25,6 +25,7 @@ RUN_OUT_WITHIN_S = 900.0  # and then a drain ends whatever that costs, as riders
 MOVE_TRIPS = 5
 UNSHAPED_S = 2 * PROBE_EVERY_S + ANSWER_S  # by which every standby that lacks the shaper has said so
 UNPLANNED_STEPS = 2
+FAR_SLOWER = 10  # times. A late process does more at each visit to a link, by which that is measured.
 QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
 
 
@@ -93,6 +94,11 @@ def rides_out(late_s: float, lost_s: float, round_s: float, rest_s: float) -> bo
     The part of a round that its sessions rest for is its own choice. `lost_s` is what its host took of the last 2 s.
     """
     return max(STEPS * late_s + max(round_s - rest_s, 0.0), lost_s) <= LONGEST_WAIT_S
+
+
+def far_slower(own: Condition, successor: Condition) -> bool:
+    """At the same work for each phone. An idle standby has more turns to spare even if it is no quicker."""
+    return own.resumes_s * successor.phones > FAR_SLOWER * successor.resumes_s * own.phones
 
 
 def better(own_lag_s: float, their_lag_s: float) -> bool:

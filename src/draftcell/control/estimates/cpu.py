@@ -91,13 +91,14 @@ class ResumeCost:
     """Owns what a process has lately spent on visits to one cell's links."""
 
     def __init__(self) -> None:
-        self.rider_s = 0.0
-        self._visits_s: deque[float] = deque(maxlen=VISITS_KEPT)
+        self.rider_s = self.latest_s = 0.0  # to resume one rider, as a rule and by the latest visits alone
+        self._riders_s: deque[float] = deque(maxlen=VISITS_KEPT)
 
     def visited(self, links: int, cpu_s: float) -> None:
         if links:
-            self._visits_s.append(cpu_s / links)
-            self.rider_s = RESUME_VISITS * median_low(self._visits_s)
+            self.latest_s = RESUME_VISITS * cpu_s / links
+            self._riders_s.append(self.latest_s)
+            self.rider_s = median_low(self._riders_s)
 
 
 class Heir(NamedTuple):
