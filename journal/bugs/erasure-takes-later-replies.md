@@ -55,6 +55,10 @@ The same tester saw ages forgotten at the store's first answer, before its erasu
 An unfinished reply is still taken if its primary has changed. A standby cannot tell that its copy is whole, and the others may already have dropped theirs.
 It could keep the text unserved until a census had compared it with notes of what the others dropped. That was not built.
 
+The tester also had a primary that was cut off and replaced spare its 10 tokens, while its successor erased all 120. A primary now spares by id only if a write of the last 0.3 s, and a round trip, has been confirmed.
+That rests on time. A successor that shows a token sooner, as it might if the links close, can still leave a short copy, and so can a last token that the old primary alone has saved. A sound engine then gives the same text again, and one that wavers does not.
+Sparing no unfinished reply would close the first of those, and take every running reply at the end of a plain outage. Neither has a test.
+
 ## Where no fix is possible
 
 The erasure must win where no running process knows both ages.

@@ -192,3 +192,13 @@ def test_an_unfinished_later_reply_is_spared_although_its_primary_has_restarted(
     heal()
     sim.run_for(15)
     assert holders(sim, LONG)
+
+
+def test_a_primary_that_may_have_been_replaced_does_not_spare_the_start_of_a_reply():
+    sim = running(QUIET, servers=4, for_s=4)
+    old, name = sim.primary(), Probe(sim).ask(LONG)
+    sim.watch.erased.add(name)
+    sim.faults.inject("partition", old), sim.faults.cut_from_records(old)
+    sim.run_for(0.5)
+    old.node.records.take(ERASURE, {ERASURE: 20.0})
+    assert old.node.copies[0].table.get(name) is None

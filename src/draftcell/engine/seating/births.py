@@ -5,12 +5,14 @@ from math import inf
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.ports import Clock
 from draftcell.protocol.phone import Ask, Blocks, Compose, Said
+from draftcell.replication.timing import LATE_S
 from draftcell.sessions.session import Session
 
 
 class Births:
     def __init__(self, scheduler: CellScheduler, clock: Clock) -> None:
         self._scheduler = scheduler
+        self._clock = clock
 
     def note(self, session: Session, ask: Ask) -> None:
         """One that quotes earlier sessions is as old as they are. One from a gateway's memory has no age."""
@@ -24,8 +26,8 @@ class Births:
     def spare(self, owners: set[bytes]) -> None:
         """Call before those owners' sessions are dropped. A copy that may be short gets no new rank, so it is left."""
         primary, table = self._scheduler.primary, self._scheduler.primary.table
-        if not table.births:
-            return
+        if not table.births or self._clock.time() > primary.fresh_at + LATE_S + primary.round_trip_s:
+            return  # a successor may have shown more
         for session in table.owned_by(owners):
             taken = session.rank[0] == primary.membership.record.term
             whole = taken or (primary.occupant.open and primary.doubt.whole(session))
