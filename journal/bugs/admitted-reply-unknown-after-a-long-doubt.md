@@ -1,6 +1,6 @@
 # An admitted reply with no tokens becomes unknown while its phone is asking
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of moves, once, at 0d95844d
 
@@ -20,13 +20,14 @@ An `Ask` for the same session is still served after the retention.
 
 The cost is that an expired reply with no tokens, whose phone began to ask during the retention, waits for its error until the doubt ends. One with tokens already did.
 
-## What is left
+## A rider who has moved
 
-A rider who has moved still gets the error, and the tester's rider was moving. She has lost no token, and the app can ask again.
+The first fix missed her, and the tester's rider was moving. A request that is repeated at another cell also goes as a `Resume` from position 0 that names the first cell, and is promised an answer after `retention_s`. No field told the two apart.
 
-A request that is repeated at another cell also goes as a `Resume` from position 0 that names the first cell, and its client starts over on `unknown_session`. No field tells the two apart.
-Holding both would keep an expired question waiting for as long as a server is dead, where it is promised an answer after `retention_s`. A flag in `Resume` and `Fetch` would do. It changes both clients, and time ran out.
+Both clients now set `admitted` in such a resume, and the `Fetch` passes that on (db08a784). It adds a few bytes, only to the resume of a rider who moves before her first token.
+A phone of 0.5.0 sends the same bytes in both cases, so it still gets the error. It has lost no token, and its app can ask again.
 
 ## The tests
 
-In `tests/sim/test_lasting_doubts.py`, `test_an_admitted_reply_with_no_tokens_waits_for_as_long_as_its_phone_asks`. `test_so_does_one_whose_rider_has_moved` is expected to fail.
+In `tests/sim/test_lasting_doubts.py`, `test_an_admitted_reply_with_no_tokens_waits_for_as_long_as_its_phone_asks` and `test_so_does_one_whose_rider_has_moved`. `tests/vectors/vouching.json` holds both clients to the flag.
+The model got the rule after the code, and catches its mutant `admission-lapses`.

@@ -1,6 +1,6 @@
 # A server that is gone keeps a cell in doubt, and stops its next recovery
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the core, at 62173ff9
 
@@ -22,21 +22,20 @@ The primary gives a missing server up by itself, with the census that `recover -
 - Only the doubt counts on it. It is no candidate, former candidate, listed member or machine of the site.
 - The cell has been served for `retention_s` since its last recovery, so that server's sessions have expired.
 - The cell has the text of every request that is saved as waiting.
-- The cell is sure of its notice.
 
 It gives up only one server in this way, since two could serve by themselves. The census still needs every other candidate. While it waits for one, `status` names both, because a recovery would ask both.
 
-It costs one census, which was not timed. No stored bytes changed.
+It costs one census, which was not timed.
 
 Two simpler rules lost. Ending the doubt at the `apply` would lose text that putting the entry back now recovers. Ending it on time alone would drop a waiting rider's text, or the notice, which never expires.
 
-## What is left
+## A server that may have the notice
 
-A cell that is founded without a server supposes that it has a notice. That doubt lasts, and can stop a recovery, until the server starts, a notice is published, or an operator gives the server up. `status` says so.
-The founders see the same blank folders and empty store whether the fleet is new, or all were wiped and the absent server has the only copy of the notice.
+At first the cell also had to be sure of its notice. One that was founded without a server never is, so that doubt lasted, and could stop a recovery.
 
-The record could name such a server apart, so that it holds back the notice and no recovery. That needs a new stored field and a change to the rules of claims, and time ran out.
+The record now names such a server apart, as `lapsed` (888f004f). It holds back the notice, and no recovery or reply. The primary asks it every 2 s, and keeps its notice from expiring.
+The name goes once that server has been merged, has no copy or is given up, or a notice is published. It costs one more field in the record.
 
 ## The tests
 
-`tests/sim/test_lasting_doubts.py`. What is left is the expected failure of `test_nor_does_a_server_that_is_no_candidate_and_missed_the_founding`.
+`tests/sim/test_lasting_doubts.py`. The model got the rule after the code, and catches its mutants `lapse-young` and `lapse-unmatched`. It has no notices.

@@ -1,6 +1,6 @@
 # A recovery loses text that only a forgotten former candidate holds
 
-State: partly fixed
+State: fixed
 
 Found by: `chaos`, seed 60006102 of the fleet `third`, at 260a3adc; on real servers, by a tester of the core, at 8abbf692
 
@@ -50,17 +50,19 @@ The wait is saved, so the text does not expire meanwhile. At first it was not, a
 
 The first plan had the phone name the term of its last ack. That would spare the expired reply its wait, but it changes both clients and does nothing for phones of 0.5.0, so it was not built.
 
-## What is left
+## Four ways in which that wait was missed
 
-A resume from position 0 is still told that its reply is unknown, and asking again gives the same text. At first it waited too. A tester of recoveries showed that this refused a rider who repeated an expired question at another station, while any server was dead.
-Her request is the same as one for a forgotten reply, and far commoner.
-A failover after that `retention_s` also ends a wait, since the new primary cannot tell it from the waits that moves save.
+| Case | Cause | Fix (db08a784) |
+| --- | --- | --- |
+| A phone with no tokens | Its resume looked like an expired question that is repeated at another station, which must not wait for a dead server. | [The request now says which it is](admitted-reply-unknown-after-a-long-doubt.md). |
+| A failover after the retention | Only the primary's memory said that the wait had begun in time. | A saved wait already has the marks at which it began, so any primary reads those. |
+| A recovery after the retention | Its census voided every wait that no copy matched, so the text expired when the server returned. | Waits stand while a server is unheard. One is voided when its phone gets the error. |
+| The lost edit is applied again. A tester's 20 waiting riders all got `unknown_session`. | Each candidate counted as merged. | The record lists those that were `added` since the last census. They count as forgotten, and offer their copies. |
+
+It was a wrong guess that a new primary must tell these waits from those that moves save. One that a move saved in time is owed the same.
+
+The cost is that a reply with no tokens that really is gone now waits for its error too. So does one in a small fleet, while a newly added candidate has never answered. Each record has one more field, which was not timed.
 
 ## The tests
 
-`tests/sim/test_holders.py`. What is left is its two expected failures.
-
-## An edit that names the server again
-
-A tester applied the lost edit again while the forgotten server was off, and all 20 waiting riders got `unknown_session`. `Outsiders` takes each candidate for merged, though this one was added after the census.
-Time ran out, so `tests/sim/test_holders.py` has an expected failure. The record would have to say which candidates a census has heard.
+`tests/sim/test_holders.py`.

@@ -22,7 +22,7 @@ That seemed the likelier fault and the longer wait, so the change was not kept.
 ## The fix
 
 Only c's process and the primary's can take over on that record. So when the store is down and b has caught up, the primary asks c to read the record as if b were its reserve (`replication/cover.py`).
-Once c has agreed, acks may skip it by the usual rule, and a takeover of c's must merge b. c does not agree if a claim of its own may yet land. The next swap ends the agreement.
+Once c has agreed, acks may skip it by the usual rule, and a takeover of c's must merge b. c does not agree if a claim of its own may yet land.
 
 I had thought that this needed a fleet of exactly three. It holds for any number, since c no longer takes over alone. On real servers the rider's wait went from the whole outage to under 0.1 s, in one run.
 
@@ -31,14 +31,30 @@ The model needed no change, as each of its takeovers merges two copies. The simu
 
 A primary's SIGTERM with etcd down still stops the cell, since every handover is a swap. So does the loss of the only standby before another has caught up: it may be alive, with the store, and taking over.
 
-A cell with a site disk makes no such agreement, so it still stops. A reviewer showed that, and no fix was tried.
-
 ## The tests
 
-`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to. The one with a site disk is expected to fail.
+`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to. The one whose primary is away from its site is expected to fail.
 
 ## What its tester found
 
 - **Two primaries.** A standby forgot what it had agreed if its cell was taken out of the fleet file and put back. It then took over alone, and 54 of 60 acknowledged tokens changed. The agreement now lasts as long as the process, as do the bars on lost claims, which had the same flaw. `test_what_a_process_has_agreed_outlasts_its_cells_absence_from_the_fleet_file` shows it.
-- **A stand-in is never withdrawn.** If it dies again, and then the primary does, the listed standby waits for one of them even once the store is back. 0.5.0 took over there. That is an expected failure. The fix was kept, since this takes two more crashes than the bug that it ends. Left to try: the primary withdraws the stand-in once the standby has confirmed every write.
-- **Some outages get no stand-in,** and stop the cell as before: if the listed standby has restarted, or the primary has tried a swap since the store went down, as for a notice. The first is an expected failure.
+- **A stand-in was never withdrawn.** If it died again, and then the primary did, the listed standby waited for one of them. 0.5.0 took over there.
+- **Some outages got no stand-in:** if the listed standby had restarted, or the primary had tried a swap since the store went down. A reviewer added any cell with a site disk.
+
+## The second fix
+
+The agreement was made once, for one version of the record. Now every write to the standby names the stand-in, or none (`replication/stand_in.py`, a6c30e26). A standby that has everything goes by the last write that it took.
+Acks may skip it only while every write since one that it confirmed has named the same server. So the primary can replace or withdraw a stand-in that fails.
+
+The agreement holds for each record of the epoch that leaves that standby alone, so a swap that may yet land does no harm. A restarted standby can agree once acks may rest on it. A site's home can use a stand-in, since it has every write itself.
+
+The test of the dead stand-in was wrong. It stopped etcd, after which 0.5.0 does not take over either, since [a break needs all but one server](primary-lost-just-after-a-break.md). With etcd only cut off, it passes on 0.5.0, failed before this fix, and passes now.
+
+300 simulated histories each made an agreement and then ten random faults or repairs, in fleets of three to five, some with a site disk. The checker found nothing, and each cell served again. The fix adds no message.
+
+## What is left
+
+Both stop the cell until the store returns, and lose nothing.
+
+- The primary is away from a site, and the only machine of the site that it lists fails after the other has returned. Every write needs a listed machine of the site. A stand-in would have to count in the site's own rules too, which keep it from a second primary. That was not built.
+- The standby's own claim timed out earlier in the epoch. That claim names no stand-in and may yet land, so the standby agrees to none. One that the store has turned down no longer counts.

@@ -1,6 +1,6 @@
 # A cell stops if its primary dies just after the record store returns, with another server dead
 
-State: open
+State: impossible
 
 Found by: a review of eased tests. 4e6c0235 had moved a test's kill out of this moment.
 
@@ -13,15 +13,20 @@ Nothing is lost, and every reply goes on within 5 s of that return. The manual l
 
 A server that has lost the store supposes that it was restored, until it sees the record change. The standbys need up to 0.5 s more for that. Until then a loss needs a recovery, which can do without only one server.
 
-## Why it is left
+## Why no fix is possible
 
-The two standbys get the same bytes in these histories:
+The primary is P, the standbys are A and B, and the fourth server is X. The store has just returned, P has listed A and B, and they have yet to reach the store. Three histories go on from there:
 
-- The primary and the fourth server are dead.
-- Both are alive, and cut off from the standbys. The primary has listed the fourth, as it must when it loses both standbys, and serves. The store is then restored from before that, and only now do the standbys reach it again.
+1. P dies, and X stays dead. A and B reach the store.
+2. A and B die, and X returns. P lists X.
+3. X returns, and a cut parts P and X from A and B. P lists X. The store is then restored from before that, and A and B reach it.
 
-They had no connection to the store meanwhile, so none broke. Taking over is right in the first, and makes two primaries in the second. That holds for any death before their first reading, so reading sooner would only shorten the moment.
-A primary could decline to replace standbys that have lost the store. That trades this stop for another, whenever two standbys and their way to the store fail together, so it was not built.
+P and X get the same bytes in the third as in the second, until the restore. After it they get those of a store that is down, which a cell must ride out. A and B get the same bytes as in the first, since they had no connection to the store that could break.
+So a design that serves in the first two has two primaries in the third. It must stop in one of them, and each is the loss of two servers just after a break.
+
+A wait does not help, since the cut can last as long as the deaths. Reading the store sooner shortens the moment, but a primary can also die while the store is still down.
+
+The stop could be moved to the second history, if a primary promised to keep its standbys until they trusted the store. That adds a rule to every takeover and still leaves a stop, so it was not built.
 
 ## The test
 

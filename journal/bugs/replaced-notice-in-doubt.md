@@ -1,6 +1,6 @@
 # A cell in doubt gives riders a notice that was replaced
 
-State: partly fixed
+State: impossible
 
 Found by: a tester of the core, at 8abbf692
 
@@ -12,7 +12,7 @@ Found by: a tester of the core, at 8abbf692
 
 The board took the latest notice in its own copy for the current one, and kept that alive. A reply in doubt is saved by the phone that waits for it, but no phone names a notice that it has not seen.
 
-## The fix
+## The first fix
 
 - The record has the rank of the latest notice, and publishing waits for that while the store works (`replication/notice.py`).
 - A recovery that lacks one server, and finds another holder's disk empty or spoilt, supposes a later notice whatever the record says. So does a founding that lacks one.
@@ -22,7 +22,7 @@ The board took the latest notice in its own copy for the current one, and kept t
 
 | Other option | Why not |
 | --- | --- |
-| Every doubt holds the notice back (built in b0dad2e5) | In a simulated ring of twelve with one server dead, a power cut left 8 stations with no notice a minute later, though no disk had lost anything. The design that was kept left none. A cut-off site that restarted had none either. |
+| Every doubt holds the notice back (built in b0dad2e5) | In a simulated ring of twelve with one server dead, a power cut left 8 stations with no notice a minute later, though no disk had lost anything. The first fix left none. A cut-off site that restarted had none either. |
 | Only a missing holder does (not built) | One machine that fails to start after a power cut would still stop three stations, and a store that was restored from before the holders changed would still mislead. |
 | Publishing needs the store (not built) | A station that is cut off could not say that it is closed. |
 
@@ -32,14 +32,24 @@ Each notice costs one swap, whose time was not measured, and each write up to 18
 The gateway fetched the notice for any request with a prefix, and now does so only for those that use it.
 In doubt, a request whose notice really has expired waits for up to `retention_s` before it is told so.
 
-## What is left
+## The second fix
 
-The record missed the notice, since the store was down until the power cut or was restored. Each other disk that had it was rolled back, with no sign of that. Riders then get the earlier notice until the last holder returns.
+The first missed a disk that was rolled back with no sign of that, if the record had missed the notice too. The servers that are left then hold the same bytes as after a plain power cut.
 
-Take two histories. In the first, the power fails before anything is published, and a does not start. In the second, c and the store go down, the notice is saved on a and b, the power fails, b's folder is put back, and a does not start.
-The store, b and c hold the same bytes in both. The promises have new requests served in the first, with the notice that is wrong in the second. No design does both, and the table has the price of choosing the other.
-A power cut with one machine off is routine in a metro, and the second history takes four faults more.
-A reviewer pointed out that this is a trade-off and no impossibility, since newcomers may be refused. So it stays a known issue, and not a limit of the promises.
+A wait is better than a wrong notice, so the table's first option has won after all (888f004f). Every doubt holds the notice back, unless each server that answered is a process that the record names, and so has not restarted. So does a census that leaves out a server which its claim had heard.
+
+**It costs what the table says.** After a power cut with one server dead, each of that server's cells gives no notice until it returns, is given up, or a notice is published or cleared. The same holds for a cut-off site that restarts. Requests that use the notice wait with it. That was not measured again.
+
+## Why no fix is possible
+
+One case is left, with [a server that every list has forgotten](former-candidate-that-nobody-remembers.md):
+
+1. The fleet is backed up. An edit takes the cell to X, a notice is published, and the cell goes back. etcd and every other disk are restored, and X is off.
+2. The power fails at the moment of that backup, and X, which never held the cell, stays off.
+
+Every byte in reach is the same, and no phone names a notice that it has not seen. The old notice is wrong in the first, and must be given in the second.
+
+A wait would apply to every cell, after any power cut, while any server of the fleet was dead. With five of 270 always dead it would never end, so no notice would outlast a power cut, which breaks the promise that it is saved.
 
 ## The test
 
@@ -50,4 +60,4 @@ A reviewer pointed out that this is a trade-off and no impossibility, since newc
 A tester of the fix cut the second disk's log short, in place of emptying it. Riders got no notice, and the missing server's then expired, since only a cell that knew of some notice kept one from expiring.
 Every cell in doubt now keeps the missing server's latest notice, as `test_a_first_notice_that_only_the_missing_server_has_comes_back` shows.
 Counting any damaged disk as an emptied one was tried and undone, since each torn write then held the notice back with no end.
-But the folder already tells a torn last write from the loss of synced ones. A copy now saves that it is *spoilt* until it has caught up, since its first start leaves the damage behind, and says so in a poll.
+But the folder already tells a torn last write from the loss of synced ones. So a copy saved that it was *spoilt*, until the second fix made that needless.

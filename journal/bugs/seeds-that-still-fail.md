@@ -12,7 +12,7 @@ These failed at d6230576, or in the sweep of 957b61d8. The seeds of the later ta
 | --- | --- | --- |
 | 77001315 `third`, 60005946 `hub` | Waits of 4.0 and 2.4 s | A return to a home whose verifier is slow |
 | 102000166 `hub`, 60004146 `notices` | Waits of 2.04 and 2.004 s | Each was just before a return home. Not traced further. |
-| 82000005 `sited` | A resume 12.7 s late | A phone waited out a doubt. |
+| 82000005 `sited` | A resume 12.7 s late | A phone of 0.4.0 waited out a doubt, [as it must](replies-wait-in-doubt.md). |
 | 101001146 `models` | Not home in 30 s | The home was still draining, while replies of the old model ran. |
 | 101000691 `second`, 60004939 `notices` | The same | The first took 31 s, after a slow spell of its home's verifier. Not traced further. |
 | 102000132 `notices` | A cell had 15 of its 16 notices | Not traced |

@@ -1,12 +1,12 @@
 # Some restores can leave a cell with two primaries
 
-State: partly fixed
+State: impossible
 
 Found by: a reader of the manual, at 8abbf692, where only warnings stood in the way
 
 ## How it shows
 
-The first two are shown in the simulator. None was run on real servers. Each also needs the two sides to be cut off from each other, and ends when they meet.
+The first two are fixed, and the third cannot be. Each is shown in the simulator. None was run on real servers. Each also needs the two sides to be cut off from each other, and ends when they meet.
 
 1. A site's two machines are given up by `recover --without`, and start again with their folders.
 2. A primary and a standby sleep through a takeover. etcd is restored from before it, behind an HTTP proxy that keeps their connections open.
@@ -27,14 +27,26 @@ A proxy that is put at a member's URL while a server's direct connection lives o
 A watch that is held open was the first plan. But if etcd's machine loses power, the proxy sees no end to pass on. A WebSocket to etcd would prove the process, but would add a round trip to every call. Neither was built.
 The first form of the check waited for ever on etcd's peer port, which can hang between two requests.
 
-## Why nothing mends the other two
+## The fix for a site
 
-In each, the side that must not serve has the same disks, and gets the same answers, as in a history where it must.
+A site that was given up has the same disks, and gets the same answers, as one that only lost power during a cut. That one must serve. So the command cannot be made safe, and `recover --without` now refuses both machines of a site (dd8b0b70). The servers refuse too, even if both have left the fleet file.
 
-| Case | The other history | What demands service there |
+It was a wrong guess that a station which had burnt down could then never be served. Its operator starts one of the two on a new machine with an empty folder, and gives up the other. That one cannot serve alone if it returns.
+The cost is that the cell stays stopped until then. The machine that was replaced must stay off, as with any two machines of one name.
+
+## Why no fix is possible
+
+This is case 3. Five servers hold a cell: the primary P, standbys A and B, reserve R and a spare X. P and X are led to a copy of etcd. To them that is a restart of etcd, so P has its standbys confirm it, and writes its record again. A cut then parts P and X from the rest.
+
+| Side | A history with one etcd, in which it gets the same bytes | The promise there |
 | --- | --- | --- |
-| 1 | The site loses power during a cut, and nobody gives it up. | A site serves again after a restart, with no backhaul. |
-| 3 | etcd is moved by a snapshot, and the other side is dead. | Any side that can complete a census, or whose operator gives up the rest, serves. |
+| P and X | etcd restarts, and A, B and R then die. | P lists X, and serves. |
+| A, B and R | P and X die. | A takes over within 5 s. |
+
+Each side must serve in its own history, so both serve in this one. A copy has every key and the cluster's id, so no question to etcd tells it from the original.
+
+A wait would have to last until the other side answered, which is for ever in those histories. Only a majority of all candidates could do without etcd's word. A cell would then stop with four of its eight servers up, where it is promised to go on with two.
+No command of ours makes the copy, so there is nothing to refuse.
 
 These were weighed, and not built:
 
@@ -51,9 +63,4 @@ An epoch can still be used a second time, long after the first, if the store and
 
 ## The test
 
-`tests/storage/test_proxied_etcd.py` has nginx, a proxy that changes no byte, and a TCP proxy. `tests/sim/test_two_histories.py` has case 1 as an expected failure, and deals one epoch to two servers.
-
-## A second reading
-
-Cases 1 and 3 stand: the side that must stop gets no different byte.
-Refusing `recover --without` for both of a site's machines was weighed. A station that had burnt down could then never be served again, and its operator would take both out of the fleet file, with the same risk. So the command only refuses machines that answer.
+`tests/storage/test_proxied_etcd.py` has nginx, a proxy that changes no byte, and a TCP proxy. `tests/sim/test_two_histories.py` has case 1, and deals one epoch to two servers. Case 3 is its expected failure, which passes with one store.

@@ -211,3 +211,17 @@ def test_or_the_store_failed_between_the_two_swaps_that_leave_a_standby_alone():
     sim.faults.inject("kill", sim.machines["s2"])
     sim.run_for(1)
     assert len(flowing(sim)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only-listed-standby-fails-without-the-store.md")
+def test_a_home_that_returns_stands_in_for_its_disk_under_a_primary_elsewhere():
+    sim = sited(2, servers=2)
+    start = sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(6)
+    sim.store.stop()
+    start()
+    if len(flowing(sim, 8)) != 2:
+        pytest.fail("the cell stopped before its disk did")
+    sim.faults.inject("kill", sim.machines[DISK])
+    sim.run_for(1)
+    assert len(flowing(sim, 4)) == 2
