@@ -111,6 +111,8 @@ def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up
         monkeypatch.setattr("draftcell.engine.seating.seats.MAX_ADMITTED", 12)
     for phone in range(12):
         sim.riders[phone].phone.links.send(CALL)  # or one that was resting would have been silent for longer
+    sim.run_for(0.2)
+    for phone in range(12):
         sim.riders[phone].leave()
     sim.run_for(silent_s)
     mover = Probe(sim)
