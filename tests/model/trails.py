@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from .state import Thing, begins
 
-CELLS, STEPS, MOST_HOPS = range(3), 16, 12
+CELLS, STEPS, MOST_HOPS, LEAP = range(3), 16, 12, 1000
 ENDINGS = "shown", "shown", "shown", "unreported", "ack lost", "one disk", "answer lost"
 
 
@@ -22,6 +22,7 @@ class Left(NamedTuple):
     length: int
     rank: int
     taken: bool = False
+    had: int = 0
 
 
 class Copy(NamedTuple):
@@ -50,15 +51,17 @@ class Trails:
         self.cells = [Thing(at=at, copy=None, away=None, backups=[None], line=0, doubt=False) for at in CELLS]
         self.shown, self.home, self.visited = (0,), 0, {0}
         self.cells[0].copy = Copy(self.shown, 0)
-        self.unseen = set()  # the cells that have handed it on since the last ack
+        self.unseen, self.forgotten = [], None  # departures since the last ack, with their cells; one of those
         self.refused = set()  # departures, as the cells that they name have saved them
 
     def back_up(self, at):
         self.cells[at].backups.append(self.cells[at].copy)
 
     def restore(self, at, which):
-        """Not just after a move that only this cell knows of (journal/bugs/copy-left-by-a-move.md)."""
-        if not ((cell := self.cells[at]).away or cell.doubt or at in self.unseen):
+        """It may forget one move that the rider never heard of (journal/bugs/forgotten-move-forked-a-reply.md)."""
+        forgets = [left for source, left in self.unseen if source == at]
+        if not ((cell := self.cells[at]).away or cell.doubt or self.forgotten or (forgets and self.unseen[1:])):
+            self.forgotten = next(((cell, left) for left in forgets), None)
             self.report(cell)
             self.refused = {left for left in self.refused if left.cell != at}
             cell.away, cell.copy = cell.copy, cell.backups[which % len(cell.backups)]
@@ -73,6 +76,21 @@ class Trails:
     def rejoin(self, at):
         cell = self.cells[at]
         cell.copy, cell.away, cell.doubt = merged(cell.copy, cell.away), None, False
+        if self.forgotten and not any(each.away or each.doubt for each in self.cells):
+            self.recall(*self.forgotten)
+
+    def recall(self, source, left):
+        there, copy, self.forgotten = self.cells[left.cell], source.copy, None
+        if copy.left and copy.left.cell != there.at:
+            self.report(self.cells[copy.left.cell])
+        copy = source.copy = source.copy._replace(moves=max(copy.moves, not copy.left))
+        onward = copy.left or Left(source.at, source.line, copy.moves - 1, len(copy.text), self.unique(), True)
+        stray = there.copy and not there.copy.left and there.copy.moves == max(left.moves, left.had) + 1
+        if stray and onward.cell != there.at and not self.broken("no recall"):
+            if onward.taken and not (len(there.copy.text) > len(copy.text) and begins(there.copy.text, copy.text)):
+                there.copy = there.copy._replace(rank=self.unique(), left=onward)
+            else:
+                self.forgotten = source, left
 
     def allows(self, cell, copy=None, vouch=False):
         return not cell.doubt or cell.cleared or (vouch and copy and begins(copy.text, self.shown))
@@ -119,7 +137,7 @@ class Trails:
     def request(self, at, knows, vouch, ending):
         """A phone that `knows` resumes, and names its last cell. A restarted app asks, where the reply has been."""
         here, vouch = self.cells[at], vouch and knows
-        if not (knows or at in self.visited):
+        if not (knows or at in self.visited) or (self.forgotten and self.forgotten[1].cell == at):
             return True
         if (source := self.find(here, self.cells[self.home] if knows else here, vouch)) is None:
             return False
@@ -129,10 +147,11 @@ class Trails:
             raise BrokenError("lost")
         moves = copy.moves + 2 * bool(copy.left)
         if source is not here:
-            left = Left(at, here.line, moves, len(copy.text), self.unique())
+            moves += LEAP * (source.doubt and not self.broken("no leap"))
+            left = Left(at, here.line, moves, len(copy.text), self.unique(), had=here.copy.moves if here.copy else 0)
             source.copy, source.cleared = Copy(copy.text, left.rank, moves, left), True
-            self.unseen.add(source.at)
-            moves = max(moves, here.copy.moves if here.copy else 0) + 1
+            self.unseen.append((source.at, left))
+            moves = max(moves, left.had) + 1
             if (own := here.copy) and not own.left:
                 apart = not begins(copy.text, own.text)
                 copy = own if begins(own.text, copy.text) or (apart and own.moves > left.moves) else copy
@@ -148,7 +167,7 @@ class Trails:
         if ending != "ack lost":
             if not begins(taken.text, self.shown):
                 raise BrokenError("changed")
-            self.shown, self.home, self.visited, self.unseen = taken.text, at, self.visited | {at}, set()
+            self.shown, self.home, self.visited, self.unseen = taken.text, at, self.visited | {at}, []
         return True
 
 
