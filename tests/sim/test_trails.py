@@ -363,14 +363,18 @@ def test_a_fence_on_a_restored_copy_does_not_hide_a_later_departure(vouches):
     assert whole_reply_at(sim, 0, shown)
 
 
-def test_a_cell_that_asks_again_for_a_reply_fences_its_last_primarys_take(monkeypatch):
-    sim = fleet()
-    start = crashes_with_a_take_on_its_disk_alone(sim, shown := moved(sim)[1], from_cell=4)
-    with monkeypatch.context() as lossy:
+def tries_in_vain(sim, cell, shown, from_cell):
+    with pytest.MonkeyPatch.context() as lossy:
         lossy.setattr(SessionManager, "_take", lambda *_: None)
-        tried = resume(Probe(sim), shown, from_cell=4)
+        tried = resume(Probe(sim, cell=cell), shown, from_cell)
         sim.run_for(0.5)
         leave(sim, tried)
+
+
+def test_a_cell_that_asks_again_for_a_reply_fences_its_last_primarys_take():
+    sim = fleet()
+    start = crashes_with_a_take_on_its_disk_alone(sim, shown := moved(sim)[1], from_cell=4)
+    tries_in_vain(sim, 0, shown, from_cell=4)
     start()
     sim.run_for(10)
     assert whole_reply_at(sim, 0, visit(sim, 4, shown, from_cell=None))
@@ -420,3 +424,17 @@ def test_a_copy_that_an_expired_reply_left_does_not_pass_for_a_take_of_the_next(
         sim.run_for(0.3)
         leave(sim, tried)
     visit(sim, 4, shown, from_cell=None)
+
+
+def test_a_copy_that_was_taken_back_unheard_and_forgotten_does_not_undo_a_later_move():
+    sim = fleet()
+    shown, old = leave(sim, begin(sim)), backup(sim, 0)
+    tries_in_vain(sim, 4, shown, from_cell=0)
+    (unheard := resume(Probe(sim), shown)).wait_for(wire.Admit)
+    sim.run_for(0.3)
+    leave(sim, unheard)
+    start = restore(sim, 0, old)
+    shown += leave(sim, vouching(sim, 2, shown, 0, doubted=0))
+    start()
+    sim.run_for(10)
+    assert whole_reply_at(sim, 0, shown)

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from draftcell.cell.service import Resources, Service
 from draftcell.engine.seating.ledger import save_marks
 from draftcell.engine.seating.recalls import goes_further
-from draftcell.engine.seating.trail import TAKEN_BACK, Fate
+from draftcell.engine.seating.trail import OUT_OF_DOUBT, TAKEN_BACK, Fate
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import OPERATOR, Carried, Departure, Fetch, Fetched, Recall, Taken
 from draftcell.protocol.phone import Resume
@@ -90,6 +90,8 @@ class Departures:
             else:
                 if left and not again:  # an earlier primary may have taken it back, on its own disk alone
                     session.moves += TAKEN_BACK
+                if primary.doubt.missing and not (notice or again):
+                    session.moves += OUT_OF_DOUBT
                 answer.piece = replace(session.piece(0), touched=0, rank=(0, 0), left=None)  # those are this cell's
                 if not (notice or again):
                     service.session_manager.moved_away(fetch.phone, fetch.session, now)

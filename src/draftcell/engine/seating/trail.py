@@ -21,6 +21,7 @@ from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
 TAKEN_BACK = 2  # moves, which is one more than a take that was never confirmed can have added
+OUT_OF_DOUBT = 1000  # moves, which is more than a missing server can have counted while the rider heard nothing
 
 
 class Fate(Enum):
