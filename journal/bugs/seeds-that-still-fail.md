@@ -16,6 +16,7 @@ These failed at d6230576, or in the sweep of 957b61d8. The seeds of the later ta
 | 101001146 `models` | Not home in 30 s | The home was still draining, while replies of the old model ran. |
 | 101000691 `second`, 60004939 `notices` | The same | The first took 31 s, after a slow spell of its home's verifier. Not traced further. |
 | 102000132 `notices` | A cell had 15 of its 16 notices | Not traced |
+| 73100042 `notices` | A wait of 2.47 s | Not traced. It was the only failure among 29 fresh hubs with caches at 0418e546. |
 
 Mended since the tables below are [60002026 and 101000490](small-worker-starves.md), [82000124](first-poll-drops-texts.md), [91000157](newcomers-prefixes-hold-a-move.md) and [65000179](deaf-primary-misleads-the-election.md).
 
