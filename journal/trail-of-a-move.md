@@ -13,9 +13,10 @@ They are in `engine/seating/trail.py`.
 2. The cell that takes the reply counts one more *move* than the departure has.
 3. A request that meets a departure asks the cell that it names. A copy there with more moves is the later one.
 4. With no such copy, the stamp decides. If it has not expired there, a copy would still exist, so the reply was never taken. That cell calls off its own fetches, and the copy that was left is whole again. If it has, the reply has expired, provided that [one of the two cells knows that it arrived](bugs/stale-question-ended-a-reply.md).
-5. A cell in doubt can say that only of a stamp in its present line, or for a phone that vouches, or after the retention.
+5. A cell in doubt can say that only of a stamp in its present line, or for a phone that vouches if no report came, or after the retention.
 6. A marked copy is handed on again only to a cell that names that very departure as never taken.
-7. A cell that lets a reply go on elsewhere, as never taken, first gives its own marked copy [a new rank and more moves](bugs/called-off-move-came-back.md).
+7. A cell that lets a reply go on elsewhere, as never taken, first gives its own marked copy [a new rank and more moves](bugs/called-off-move-came-back.md), and points it at the reply.
+8. Both cells note each move apart from its session (`engine/seating/ledger.py`), and repeat to each other what a lost message or [a restore](bugs/forgotten-move-forked-a-reply.md) may have hidden.
 
 ## The options
 

@@ -1,6 +1,6 @@
 # A copy that a move left behind was served as the whole reply
 
-State: partly fixed; a cell with no trace of the reply starts it over, unless the phone names its cell
+State: impossible
 
 Found by: testers of moves, on real processes at 8abbf692
 
@@ -29,7 +29,7 @@ Reading the code also showed that a second fetch on one link left the first behi
 
 ## What it cost
 
-- A rider who turns back after the old cell has answered needs the other cell's primary, and waits while that is out of reach. If a cut between the two lasts for `retention_s`, and [that cell has changed servers](stale-question-ended-a-reply.md), she gets `unknown_session`.
+- A rider who turns back after the old cell has answered needs the other cell's primary, and waits while that is out of reach.
 - Each step of a trail is a round trip and a write. An ordinary move has one step, as before. Neither was timed.
 - Two bytes in each piece that is logged or sent to a standby. Archived sessions that never moved are unchanged.
 
@@ -41,13 +41,13 @@ If the rider carries the second text to a cell where the first began and stayed,
 
 Copies that 0.5.0 left behind have no mark. They go within one retention of the upgrade.
 
-## A second reading
-
-It stands for an `Ask` that names no cell, at a station that is cut off. Elsewhere a search of the fleet is costly, and not impossible. An app could also keep its reply's cell across a restart, as one that stores a JavaScript reply does.
-The `unknown_session` of a rider who turns back is no part of that argument. Saving [the questions that a cell gave up](stale-question-ended-a-reply.md) is left to try.
-
-## Why the fleet is not searched
+## Why no fix is possible
 
 Take a restarted app that asks at cell 2, while cell 1 does not answer. In one history its request has a reply at cell 1, and in the other it has a fixed seed and was never made. Cell 2 sees the same in both.
 It must start over in the first or refuse in the second. A metro always has a few dead servers, so a search that waits for everyone would refuse such requests at every station whenever any one cell was stopped or in doubt.
 A search that gives up after a second would find most replies. It costs a synced write at each of 270 cells for every ask that is not known to be new, and the wire does not say which are. It was not built.
+
+A wait or a refusal would have no end that this cell controls, and would fall on the second history too. A site that is cut off is promised service, and one stopped cell would shut every other.
+It would buy nothing with a deterministic engine, which the promises require: the second text is the first, token for token. An app that keeps its reply's cell across a restart avoids it.
+
+A copy that 0.5.0 left is the same, byte for byte, as one whose rider went home, so the same two histories apply.

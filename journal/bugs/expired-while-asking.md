@@ -1,6 +1,6 @@
 # A reply expired while its phone was asking for it
 
-State: partly fixed; a wait needs a link between the cells, or the record store
+State: fixed
 
 Found by: testers of the core and of moves, on real processes at 8abbf692
 
@@ -50,8 +50,18 @@ A wait takes up to a minute to arrive, so it does not save a reply that had less
 At first a server took its 100 a turn from its cells in order. A tester's 240 riders in one cell then kept out the five of the next, who lost their replies. Busy servers could also push each other's requests out unread.
 A server's requests now stand in one line, and it drops none from the list that is new to itself (`tests/core/test_sought.py`).
 
-## What is left
+## With no store, and with thousands waiting
 
-If neither the new cell nor the store reaches the old cell for `retention_s`, the reply expires. A site whose backhaul is cut receives exactly what it would if the rider had gone home, and must then delete the text.
-A third server could still help if it alone reached both cells while one of them lacked the store. That was not built, and its test is expected to fail.
-The list's delay and size are limits of this design too.
+The reply still expired if either cell lacked the store, although a third server reached both. And one list could not carry the waits at several cuts.
+
+- Every candidate of either cell now carries the move itself, so the rider does not wait.
+- Every other server takes its turn to carry word of the waits, and no text (`cell/messengers.py`). All have been asked after 8 of a retention's 30 turns.
+- Each cell has its own list too, which its primary reads 120 times a retention. In a test, 8,000 waits at each of three cuts were all heard within 800 s.
+
+That costs each cell one read of etcd every 7.5 s. While riders wait, their server dials an eighth of the fleet every 30 s. Neither was timed.
+The tests are the two of third servers in `tests/sim/test_asking_keeps.py`, and the last of `tests/core/test_sought.py`.
+
+## The limits
+
+If no server and no store reaches both cells, the reply expires. The old cell receives exactly what it would if the rider had gone home, and must then delete the text.
+Word takes about 15 s by the store, and up to four minutes by a far server or longer behind thousands, so it does not save a reply that had less left. A wait whose cell does not know where the reply went has only the common list.

@@ -1,6 +1,6 @@
 # A replaced notice expired too soon after its last use
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the core, at 8abbf692
 
@@ -25,10 +25,14 @@ Such a phone, as of 0.5.0, renews no notice of another cell.
 ## What it cost
 
 One write a second for each replaced notice that is in use. A request that marks another cell's notice usually costs a round trip to that cell. Neither was timed.
-At first such a request failed as soon as that cell was silent, as a tester showed. A copy of the last 30 s now stands in, as in 0.5.0.
-After that the request still fails, even if its reply is saved, since a session's id needs the notice's text. That is an expected failure. Left to try: the clients resume a request whose session they know.
+At first such a request failed as soon as that cell was silent, as a tester showed, even if its reply was saved. A session's id needs the notice's text. A copy in memory then stood in, but only for 30 s.
+
+The asking cell now saves each notice that it fetches, for a retention after its last use, and uses that copy while the other is silent or in doubt. With no copy it tries once more through other servers.
+If that fails too, a request waits if the phone has a session here that could be its own, as after a move. Any other is new, and gets `unknown_notice` a second later than before.
+Having the clients resume instead would not have helped a restarted app or a phone of 0.5.0. The copy costs one write a second at most for each such notice, and a request waits a second for the silent cell first.
+
 A turn that quotes a marked block has 38 bytes more, and another cell's notice is fetched once a second at most for those.
 
 ## The test
 
-`test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use` in `tests/sim/test_notice_marks.py`, and the two tests of quoting there.
+`test_a_replaced_notice_stays_for_the_whole_retention_after_an_early_use` in `tests/sim/test_notice_marks.py`, the two tests of quoting there, and its last four.

@@ -438,3 +438,12 @@ def test_a_copy_that_was_taken_back_unheard_and_forgotten_does_not_undo_a_later_
     start()
     sim.run_for(10)
     assert whole_reply_at(sim, 0, shown)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forgotten-move-forked-a-reply.md")
+def test_a_forgotten_move_is_recalled_before_the_missing_server_returns():
+    sim = fleet()
+    shown, old = leave(sim, begin(sim)), backup(sim, 0)
+    visit(sim, 4, shown, from_cell=0)  # unheard
+    restore(sim, 0, old)
+    assert whole_reply_at(sim, 4, shown + leave(sim, vouching(sim, 0, shown, 0, doubted=0)))
