@@ -8,6 +8,8 @@ CATCHES = {
     "the asker sets no fence": 15925,
     "a vouch beats a report": 2170,
     "a refusal is not saved": 39225,
+    "no recall": 53383,
+    "no leap": 124445,
 }
 
 
