@@ -33,6 +33,7 @@ A site that was given up has the same disks, and gets the same answers, as one t
 
 It was a wrong guess that a station which had burnt down could then never be served. Its operator starts one of the two on a new machine with an empty folder, and gives up the other. That one cannot serve alone if it returns.
 The cost is that the cell stays stopped until then. The machine that was replaced must stay off, as with any two machines of one name.
+A tester took both out of the fleet file first, and no message gave a way on. It now says to put one entry back.
 
 ## Why no fix is possible
 

@@ -220,6 +220,29 @@ def test_a_site_that_loses_both_machines_waits_until_one_is_replaced():
     sim.settle()
 
 
+def test_one_that_was_then_taken_out_of_the_fleet_needs_an_entry_back_for_a_moment():
+    sim = sited()
+    start_home, _ = (sim.faults.inject("wipe", sim.machines[name]) for name in SITE)
+    sim.watch.give_up()
+    moved = replace(sim.fleet, cells=(replace(sim.fleet.cells[0], home="s1", site_disk=None),))
+
+    def without(*names):
+        sim.reload(replace(moved, servers=tuple(each for each in moved.servers if each.name not in names)))
+        sim.run_for(3)
+
+    without(*SITE)
+    assert not sim.serving() and "put one entry back" in sim.describe()
+    without(DISK)
+    start_home()
+    sim.run_until(sim.serving, 8, "a recovery")
+    sim.faults.go_on_without(DISK)
+    sim.run_for(8)
+    without(*SITE)
+    sim.faults.inject("kill", sim.machines[HOME])
+    sim.run_for(5)
+    assert sim.serving() and sim.record(0).site == sim.record(0).unmerged == ()
+
+
 def test_a_reload_takes_the_disk_away_and_gives_it_back():
     sim = sited()
     before = sim.fleet

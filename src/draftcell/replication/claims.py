@@ -27,7 +27,10 @@ from draftcell.sessions.lines import behind_s
 EPOCH_LEAP = 1000  # past any epoch that servers which are left out may have reached
 MANY = 5  # servers
 WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
-NEEDS_SITE = "{} and {} could serve by themselves, so one must start, on a new machine with an empty folder if need be"
+NEEDS_SITE = (
+    "{} and {} could serve by themselves, so one must start, on a new machine with an empty folder if need be. "
+    "If both have left the fleet file, put one entry back until the cell is served"
+)
 
 
 @dataclass(frozen=True)
