@@ -29,3 +29,8 @@ One byte in most `Filled` messages.
 ## The tests
 
 `test_a_jump_of_the_primarys_clock_takes_nothing_from_the_service_before_it` in `tests/sim/test_outlasting.py`, the seed in `tests/sim/test_open_seeds.py`, and the last of `tests/replication/test_catch_up.py`.
+
+## A later alarm
+
+Seed 102000558 of `models` was overdue at 957b61d8, and passes since only because the run has shifted. Its primary was isolated for its last 1.1 s, and expired the session alone. The next primary dropped it at its first second of service.
+The judge seems to count that isolated time as seen by the standbys' disks. That was not confirmed, and nothing was changed.
