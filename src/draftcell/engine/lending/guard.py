@@ -168,7 +168,8 @@ class Guard:
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
         for risk in self._shared_losses(plan, now):
             parts = risk.heirs * (pool.room + 1)
-            claims = np.maximum(claims, (budget.peak + plan.lost_with(risk)) * bool(budget.peak) * parts / parts.sum())
+            needed = (budget.peak + plan.lost_with(risk)) * bool(budget.peak) * parts / parts.sum()
+            hopes = np.maximum(hopes, needed - claims)  # any of the pool will do, so no one cache must keep its part
         for row, helper in enumerate(survey.helpers, start=1):
             helper.claim, helper.hope = int(claims[row]), int(hopes[row])
             helper.brings = {names[host]: ceil(tokens[row]) for host, tokens in brought.items()}
