@@ -39,6 +39,8 @@ It now asks before it answers 404 or lists its model, which takes up to 3 s if n
 An app that gave its own `text` had even its plain prompts refused. A tokenizer now counts only once it has written a chat, unless it is a plug-in's.
 A relayed phone may not reach the named servers, so it first asks those that it has links to.
 
+Once the checksum also covered the tokenizer, a plug-in's text that one process loaded twice was summed twice, and every request of that app was refused. The full CI found that. It is now summed once.
+
 ## What it cost
 
 Up to 12 bytes in each ask. The first request after a change waits for a round trip and for the new tokenizer to load, which was not timed. A caller who names a model that the cell has stopped giving gets a 404.

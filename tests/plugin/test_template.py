@@ -45,3 +45,9 @@ def test_a_phones_checksum_is_the_servers_if_only_the_date_differs(monkeypatch, 
 def test_no_usual_way_to_write_the_date_changes_the_checksum(form):
     moments = (datetime(2026, 12, 1) + timedelta(hours=25.13 * step) for step in range(400))
     assert len({sum_of(Formed(f"Line 2, {moment.strftime(form)}. 3 rules: %s")) for moment in moments}) == 1
+
+
+def test_a_text_that_is_loaded_twice_keeps_its_checksum(monkeypatch):
+    engine = SimpleNamespace(text=Formed("[INST] %s"))
+    monkeypatch.setattr(find, "find_engine", lambda name: engine)
+    assert [load_text("plugin:formed").template_sum for _ in range(2)] == [sum_of(Formed("[INST] %s"))] * 2

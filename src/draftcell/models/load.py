@@ -75,10 +75,10 @@ def load_text(name: str) -> Text:
         return Words()
     if name.startswith(PLUGIN):
         from draftcell.models.plugin.find import find_engine
-        from draftcell.models.plugin.template import sum_of
+        from draftcell.models.plugin.template import stamp
 
         text = find_engine(name).text
-        getattr(text, "__dict__", {})["template_sum"] = sum_of(text)
+        stamp(text)
         return text
     with _loading(name, weights=False):
         from draftcell.models.real.files import ModelFiles

@@ -20,7 +20,14 @@ _FIELD = rf"(\d++(st|nd|rd|th)?|{_NAME})"
 DATES = re.compile(rf"\s*({_FIELD}(\s*[^\s\d]{{0,2}}?\s*{_FIELD})+|\d{{4,}}|{_NAME})", re.IGNORECASE)
 
 
+def stamp(text: Text) -> None:
+    """Give it its sum. A plug-in may hand out the same object again, and that sum is then no declaration of its own."""
+    getattr(text, "__dict__", {}).update(template_sum=sum_of(text), _stamped=True)
+
+
 def sum_of(text: Text) -> int:
+    if getattr(text, "_stamped", False):
+        return template_sum(text)
     if hasattr(text, "template_sum"):
         return checksum(repr([text.tokenizer, template_sum(text)]))
     return checksum(repr([text.tokenizer, sorted(text.stop_strings), *(_written(text, *chat) for chat in CHATS)]))
