@@ -7,7 +7,7 @@ A link joins two processes. A server may have several workers, and a message goe
 import zlib
 from collections import deque
 from collections.abc import Callable
-from itertools import count
+from itertools import count, islice
 from math import inf
 from typing import NamedTuple
 
@@ -33,7 +33,8 @@ IDLE_S = 30.0
 MOST_UNECHOED = 50_000
 POKE = peer.encode(None)
 SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control", "prefixes")  # others may be local
-KEPT_TRIPS, STEADY_TRIPS = 8, 3
+KEPT_TRIPS = 24  # a move is budgeted by the longest, and five of eight are often under the mean
+LATEST_TRIPS, STEADY_TRIPS = 8, 3
 MOST_DISPLACED = 1000
 OTHER_RELEASE = "servers of one fleet must run the same release of draftcell, and not {} beside {}"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
@@ -105,14 +106,14 @@ class Peers:
 
     def round_trip_s(self, name: str) -> float:
         """The least of late, so a pause, a handshake or a large message stretches no timer. 0 until it has answered."""
-        return min(self.trips_s.get(name, (0.0,)))
+        return min(islice(reversed(self.trips_s.get(name, (0.0,))), LATEST_TRIPS))
 
     def recent_trips_s(self, name: str) -> list[float]:
         return list(self.trips_s.get(name, (0.0,)))
 
     def steady_trips_s(self) -> dict[str, float]:
         """Those measured often enough to tell an operator."""
-        return {name: min(trips_s) for name, trips_s in self.trips_s.items() if len(trips_s) >= STEADY_TRIPS}
+        return {name: self.round_trip_s(name) for name, trips_s in self.trips_s.items() if len(trips_s) >= STEADY_TRIPS}
 
     def shares(self, name: str, part: str) -> bool:
         """That part of its fleet file is the same as here, by the last echo on a link that is still open."""

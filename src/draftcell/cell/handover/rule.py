@@ -164,7 +164,7 @@ def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:
 def round_trip_s(recent_s: Sequence[float], swamped: bool) -> float:
     """A planned move's are taken to be the longest of late. A swamped process measures its own delays too, and staying
     would cost as much."""
-    return min(recent_s) if swamped else fmean(sorted(recent_s)[-MOVE_TRIPS:])
+    return min(recent_s) if swamped else fmean(sorted(recent_s)[-max(MOVE_TRIPS, len(recent_s) // 3) :])
 
 
 def gap_s(round_trip_s: float, lag_s: float, batch_s: float, running_s: float) -> float:

@@ -7,6 +7,7 @@ from statistics import median
 
 from draftcell.cell.handover import rule
 from draftcell.cell.handover.lag import Delays
+from draftcell.cell.peers import LATEST_TRIPS
 from draftcell.engine.prefill.pace import TOP_UP_PART
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Condition, Prepared
@@ -28,7 +29,8 @@ class Successor:
     linked_at: float  # when it last had a phone's link, or nobody was being served
     most_links: tuple[int, float]  # that phones have had to it and to the primary at once, and when
     linked: bool = False  # the phones that keep spare links have them, and so will resume in a round trip
-    round_trip_s: float = 0.0
+    round_trip_s: float = 0.0  # by which a move is timed
+    latest_trip_s: float = 0.0  # from fewer trips, and so more hopeful. It only says whether to look for a moment.
     gaps_s: deque[float] = field(default_factory=lambda: deque(maxlen=GAPS_KEPT))  # of a planned move at its best
     lag_s: float = 0.0
     resumes_s: float = 0.0
@@ -51,12 +53,13 @@ class Successor:
         return median(self.gaps_s)
 
     def gap_now_s(self, own_batch_s: float, brief: bool = False) -> float:
-        """One that has not described its verifier is taken to be like this server's. `brief` is for short batches."""
+        """One that has not described its verifier is taken to be like this server's. `brief` is for the best case."""
         batch_s, running_s = (self.batch_s, self.running_s) if self.batch_s else (own_batch_s, own_batch_s)
         if brief:  # An idle verifier then runs nothing. If it is slower than this one, it still adds to every round.
             spared_s = min(own_batch_s, batch_s) * (not self.round_s)
             running_s = min(max(running_s, batch_s), (1 + TOP_UP_PART) * (batch_s - spared_s))
-        return rule.gap_s(self.round_trip_s, self.lag_s, batch_s, running_s) + self.resumes_s
+        trip_s = self.latest_trip_s if brief else self.round_trip_s
+        return rule.gap_s(trip_s, self.lag_s, batch_s, running_s) + self.resumes_s
 
     def reached(self, now: float) -> bool:
         """The silent phones have answered it for a while, so they are not just coming back to every server together.
@@ -94,7 +97,9 @@ class Successors:
                 continue
             self.listed.append(each := before.get(member.name) or Successor(follower, said, now, (0, now)))
             each.follower, each.condition = follower, said
-            each.round_trip_s = rule.round_trip_s(self._context.recent_trips_s(member.name), plight.swamped)
+            trips_s = self._context.recent_trips_s(member.name)
+            each.round_trip_s = rule.round_trip_s(trips_s, plight.swamped)
+            each.latest_trip_s = rule.round_trip_s(trips_s[-LATEST_TRIPS:], plight.swamped)
             each.missed_from = min(each.missed_from, now) if plight.unreached else inf
             if said.phones + phones > each.most_links[0]:
                 each.most_links = said.phones + phones, now
