@@ -28,17 +28,23 @@ In `scarce-uplink` with seed 88104, a phone with a channel of 0.06 waited 2.17 s
 A rider who moves in during the last second, and a client that keeps no spare link, are in the same case. Waiting for them all would refuse newcomers at every move, and for the last kind would never end.
 
 They do have a link to the last primary. So the new one names each inherited phone that has no link to it, and the last primary relays for those at once (`cell/relay.py`). The phone resumes in a round trip, and dials meanwhile.
-The new primary closes such a **bridge** a second after it last carried a reply. A draining server waits for its bridges for up to 15 s. `draftcell drain` now waits for that too, and for sessions that the server's verifier still checks.
+The new primary closes such a **bridge** a second after it last carried a reply. A draining server at first waited for its bridges for up to 15 s. `draftcell drain` now waits for that too, and for sessions that the server's verifier still checks.
 
 With that, the longest wait of seed 88104 outside its failover is 1.49 s. The last two tests in `tests/sim/test_spare_links.py` show it.
 
 A drain lasts at least 0.5 s past its handover, and up to 15 s with a client that never dials. A bridged phone must open its spare link to the last primary again. There are no bridges if either server is of the last release.
 
-## What is left
+## Clients that never dial
 
-A client that keeps no spare link, and does not dial the primary while it is relayed, must dial when the drained server stops, if its reply has lasted those 15 s. The packaged clients do both.
+A client that keeps no spare link, and does not dial the primary while it is relayed, had to dial when the drained server stopped, if its reply had lasted those 15 s. The packaged clients do both.
 That takes three round trips and 356 bytes, or 900 with TLS. At the 250 bytes a second of a weak phone on 0.1% that is 1.4 or 3.6 s, on top of the wait so far.
-The server could stay until the reply ends, but any such client would then hold up every stop for minutes. That test in `tests/sim/test_limits_of_time.py` is expected to fail.
+
+The server now stays until those replies end, within the 15 minutes that any stop may take. After 15 s, a bridge closes at the phone's next ask, so the phone dials while it is owed nothing.
+Any such client can therefore hold up a stop for the length of one reply. With 40 of them and replies of 60 tokens, a simulated stop took under 48 s, where the limit had been 25 s.
+
+`test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain` in `tests/sim/test_spare_links.py` shows it. It used to demand a stop within 25 s too.
+
+What is left is a reply that outlasts the 15 minutes. No test shows that.
 
 ## Closing bridges one at a time
 
@@ -53,4 +59,3 @@ The test's 40 phones all dial at once, so the leaving server was made to close i
 The turns were spread up to 15 s after the handover, and the server's deadline for a stop cut them short. It was not kept. It still failed, and it would cut off a packaged phone in the middle of a slow handshake, which has taken 8.5 s.
 
 No order can cover every such phone. A stopping server must close the phone's only link. TCP, the WebSocket's upgrade and a hello with its resume then take a round trip each, so from 670 ms the wait is over 2 s on an empty uplink.
-Below that it is open, and not impossible.

@@ -34,10 +34,26 @@ What is left is a hub whose standbys are as short of CPU, and a loss so sudden t
 ## The tests
 
 `test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py`, and the last two in `tests/sim/test_shedding.py`. The simulator has no front.
-`test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` passes. Its case in which the standbys lose theirs too is expected to fail.
+`test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` passes, also when the standbys lose theirs.
 
 The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).
 
-## The hub with sound standbys is late again
+## Moves that were worse than staying
 
-That case passed only while [newcomers waited for a slow shaper](admitted-phones-with-no-share.md), which was undone. A rider now waits 2.26 s, so its unchanged test is again expected to fail. Mending that wait should mend this too.
+The case with sound standbys passed again once [newcomers waited for their shares](admitted-phones-with-no-share.md). That was not traced, and may only have shifted its timing.
+
+With every server slow, the hub kept waits at 1.7 s until it took its verifier for overfull, and gave a cell to a standby that needed a second to resume it.
+A primary that is short of CPU now makes no move that would itself be late, unless staying has been (`too_late` in `cell/handover/rule.py`).
+
+A tester suspected the rule of two late ticks. On real processes, three stops of 0.33 s did move a cell of 1,000, and the longest waits were 2.01 to 2.06 s in three runs. An idle standby always seems to have four times the turns.
+That rule now needs a host that took 1.3 s of the last 2 s, or a standby that is ten times quicker at the same work for each phone. So a hub that is merely overloaded keeps its cells.
+`test_a_hub_keeps_its_cells_through_a_busy_second_beside_idle_standbys_that_are_no_quicker` in `tests/sim/test_shedding.py` shows it.
+
+`hub-lost` was cut down to fit eight cores, which servers and phones shared. The two runs differ in load, so they do not show what that change gained.
+
+| Phones | That change | Phones late at p99 | Late waits | Moves for want of CPU |
+| --- | --- | --- | --- | --- |
+| 2,650 | Without | 406 ms | 728, of up to 3.38 s | One, which most of them spanned |
+| 1,320 | With | 193 ms | None | None |
+
+That move was an heir's, which may also leave by `rides_out`. That rule still trusts an idle standby's turns, and should probably compare speeds too. The full hub was not run on two cores.

@@ -40,11 +40,14 @@ In four simulated ones, refusals went from 71, 167, 41 and 52 to 69, 2,503, 590 
 ## What is left
 
 A reviewer found that slower heirs are still late: riders resumed after 5.7 s at 40 µs a call, and 7.2 s at 60 µs. The hub seated over 50 riders a cell at both speeds.
-Those heirs slow down just as the crowd joins, so the likely cause is that their estimates and the limit each take a second or more to fall. Time ran out before that was shown or mended.
+Those heirs slow down just as the crowd joins, and the limit took seconds to fade from 1,200 seats. It may now fade only from the seats in use, or from three times the heirs' latest word. At 40 µs a cell then seats 30 where it seated 54, and is in time. A cell of 42 was in time too, so some are refused who would fit.
+
+At 60 µs it still seats 29, all within half a second, and riders resume after 6.8 s. A cell of 16 is in time there, and one of 23 is not. Reviewing the limit every 0.1 s gave 26, and was not kept.
+No admission can help if the heirs slow down [after the crowd has joined](starved-servers-in-a-metro.md#why-no-fix-is-possible).
 
 ## The tests
 
 `test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` and `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` in `tests/sim/test_hub.py`.
 
 The second used to slow the hub as well, to 80 µs a call. It did not show this bug: the hub then seated only eight riders a cell, and an idle heir was 70% busy. It was late with one rider a cell too, so no admission could pass it.
-That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has a quick hub, and judges every promise. Its two slowest cases are expected to fail. That of 20 µs failed before this work, but now passes without the limit too.
+That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has a quick hub, and judges every promise. Its slowest case is expected to fail. That of 20 µs failed before this work, but now passes without the limit too.

@@ -153,6 +153,8 @@ Refusals are allowed and late tokens are not, so the gap now counts the five lon
 The least was not late in those two runs. A process that is short of CPU still uses it, as its trips include its own delays, which staying would not end.
 The test's 12 s became 20 s, and it now holds waits to 1.5 s. `test_a_moves_budget_counts_the_jitter_between_servers` passes. No test shows the late moves on real processes above.
 
+The five longest of eight later proved too few: that test's budget wandered from 0.097 to 0.144 s. A move is now timed by the eight longest of the last 24, which gave 0.121 to 0.156 s. With the five longest, the move found no moment within 2 s. Thinning the cell by either took over 20 s, so that still goes by the last eight.
+
 ## A drain that used up its last call
 
 A fixer of admission saw a draining server stop after 64 s with 17 replies running, and one waited 3.05 s. The successor had been ready in spells of under 2 s, in which the waits never fitted.
@@ -163,7 +165,18 @@ After 15 s of a drain, any moment at which the waits do not fit now stops the cl
 
 ## The successor's CPU
 
-The gap has no term for the CPU that the successor needs to resume the riders. That may be what the late moves on real processes lacked, and it is still open.
-`test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_riders` in `tests/sim/test_starved_servers.py` is expected to fail.
+The gap had no term for the CPU that the successor needs to resume the riders. In the simulator, a successor at 40 µs a call made a rider wait 2.36 s.
 
-A standby's [estimate of its turns](late-waits-after-a-hubs-crash.md#seats-by-the-heirs-cpu) could give that term. But it is rough, and too large a term would hold up the drains of full cells that fit. Time ran out before it was fitted to real processes.
+A standby's estimate of its turns is too rough for that term, since it follows the mix of its work. But its heartbeat visits each phone's link, and what a visit costs is steady.
+
+| | A visit | Resuming one rider that was handed on |
+| --- | --- | --- |
+| Real processes, 1,000 phones | 1.5 µs | 100 µs |
+| The simulator | 3.6 calls | 117 calls |
+
+The gap now has 100 visits for each rider, which also allows for the phone's own resume and its first turn. With 70, the simulated drain was still late. It adds about 0.15 s to the budget of a real cell of 1,000.
+`test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_riders` in `tests/sim/test_starved_servers.py` shows it.
+
+## A home whose verifier is lastingly slow
+
+A fixer of the pool saw late returns to such a home in `chaos`, at d6230576: 3.95 s in the `third` fleet of seed 77001315, and 2.4 s in the `hub` of 60005946. They were not traced, and are open.

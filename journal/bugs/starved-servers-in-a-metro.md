@@ -71,6 +71,19 @@ With servers and phones on the same nine cores, of which the host withheld 42 to
 In `cut-off-station` the first late waits came at a move for want of CPU, after one bad second on its host. The new rule of two late ticks probably made that move, so it may be too eager.
 `uneven-line` had waits of up to 12.8 s with 36% withheld, and a second `district-power-cut` passed. The rest were not traced, so the two thirds are shown only for the simulator and the district on a quiet host. The metro was not run again.
 
+## One full cell on real processes
+
+`rush-hour` with 1,000 phones had six cores, of which the host withheld 6%. All three servers then ran for a third of the time, in stops of 25 ms on average. The longest wait was 1.43 s, nobody was refused, and the cell did not move. The phones ran 4 ms late at p99. That is one run.
+
+The rule of two late ticks [was too eager, and is narrower now](hub-on-two-cores.md#moves-that-were-worse-than-staying).
+
+## Why no fix is possible
+
+This holds only for a loss with no bound. Each of n riders needs a token every 2 s, which costs some c seconds of CPU. If every server is left under nc/2 of a core, some token is late, even for n = 1.
+A history in which that loss comes just after an admission is the same, until then, as one in which it never comes. So only a cell that refuses everybody is safe, and a wait is itself the broken promise.
+
+It does not cover a primary that is slowed beside sound standbys. They could notice that for it, which was not tried.
+
 ## The tests
 
 `tests/sim/test_shedding.py` has the first fix. In `tests/sim/test_starved_servers.py`, `test_a_server_that_has_seated_all_it_would_rides_out_the_loss_of_two_thirds_of_its_cpu` had a wait of 3.8 s without the second.

@@ -1,6 +1,6 @@
 # Riders who moved into a full cell waited for a seat
 
-State: partly fixed
+State: impossible
 
 Found by: the review of 0.3.0
 
@@ -49,6 +49,13 @@ Both are in `tests/sim/test_limits_of_time.py`, and are expected to fail.
 - **No verifier that may help has turns.** A verifier gives `max_batch` x 2 s / its batch time sessions a turn within 2 s, and the limit is nine tenths of that. Without lending only two verifiers may check a reply: its cell's,
   and the one where it began. Once those are full, or the second has been lost, seating one more would make everyone late, so it waits.
   Lending, which is the default, moves that limit to the whole pool.
+
+## Why no fix is possible
+
+Take two cells of 800 phones, each of which must seat all of its own. If 201 riders then move from one to the other in mid-reply, 1,001 admitted phones need 100.1% of one uplink.
+Until they move, that history is the same as one in which nobody does, so no refusal can prevent it. A wait would break their 5 s.
+
+The second case is alike. Two verifiers that give t turns in 2 s cannot serve 2t + 1 riders, and riders from any number of cells may gather at one. In its test the verifier where they began is dead, and lending is off.
 
 ## What was guessed wrong
 
