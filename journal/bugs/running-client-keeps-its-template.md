@@ -31,7 +31,7 @@ Its requests name the text that it last took from there. So an app that keeps th
 ## What the first fix missed
 
 The first fix left plug-ins unchecked, since their templates are code. Its tester changed only a plug-in's argument, and got the old template.
-A plug-in's checksum is now that of three sample chats. Dates are left out, since many templates give today's. At first every digit was, so a change from two sentences to three went unseen. A lone number of up to three digits now counts.
+A plug-in's checksum is now that of three sample chats. Dates are left out, since many templates give today's. At first every digit was, so a change from two sentences to three went unseen. A lone number of up to three digits now counts. Its tester found that this refused clients of a template that says "January the 9th", which is mended. One that gives a bare day, as in "day 9", must set `template_sum`.
 
 The same tester found two more. The gateway wrote chats for the new model, but read replies with its phones' old stop strings. And an idle one refused the new model's name without asking the cell.
 It now asks before it answers 404 or lists its model, which takes up to 3 s if no server answers.

@@ -40,7 +40,20 @@ def test_a_phones_checksum_is_the_servers_if_only_the_date_differs(monkeypatch, 
 
 @pytest.mark.parametrize(
     "form",
-    ["%c", "%d %b %Y", "%FT%T.%f", "%A, %B %e, at %l:%M %p", "%-I%p", "%Y年%-m月%-d日", "%Y%m%d", "%s", "%A", "%x"],
+    [
+        "%c",
+        "%d %b %Y",
+        "%FT%T.%f",
+        "%A, %B %e, at %l:%M %p",
+        "%-I%p",
+        "%Y年%-m月%-d日",
+        "%Y%m%d",
+        "%s",
+        "%A",
+        "%x",
+        "%B the %-dth",
+        "%A, the %-d",
+    ],
 )
 def test_no_usual_way_to_write_the_date_changes_the_checksum(form):
     moments = (datetime(2026, 12, 1) + timedelta(hours=25.13 * step) for step in range(400))

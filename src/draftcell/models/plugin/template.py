@@ -17,7 +17,7 @@ _NAMES = *calendar.month_name, *calendar.day_name, *calendar.month_abbr, *calend
 _NAME = rf"((?<![a-z])|(?=(?-i:[A-Z])))({'|'.join(map(re.escape, filter(None, _NAMES)))})(?![a-z])"
 _FIELD = rf"(\d++(st|nd|rd|th)?|{_NAME})"
 # Many templates tell the model the date, and two processes may start on different days. A lone number is no date.
-DATES = re.compile(rf"\s*({_FIELD}(\s*[^\s\d]{{0,2}}?\s*{_FIELD})+|\d{{4,}}|{_NAME})", re.IGNORECASE)
+DATES = re.compile(rf"\s*({_FIELD}(\s*[^\s\d]{{0,2}}?\s*(the\s+)?{_FIELD})+|\d{{4,}}|{_NAME})", re.IGNORECASE)
 
 
 def stamp(text: Text) -> None:
