@@ -6,8 +6,8 @@ const WITHIN_MS = 25_000;
 const CURRENT_S = 10;
 
 const slowest = (cell) => cell.slowest_5_percent_tokens_s ?? Number.MAX_VALUE;
-// From the worst: not served, in doubt, short of standbys, and anything else that has a note.
-const soundness = ({ serving, missing, state, note }) => [!serving, missing.length > 0, / standbys$| alone$/.test(state), note !== "", true].indexOf(true);
+// From the worst: not served, in doubt, short of standbys, away from home, and anything else that has a note.
+const soundness = ({ serving, missing, state, note }) => [!serving, missing.length > 0, / standbys$| alone$/.test(state), state !== "serving", note !== "", true].indexOf(true);
 const worseOff = (one, other) => soundness(one) - soundness(other) || other.waiting_sessions - one.waiting_sessions || slowest(one) - slowest(other);
 
 export class Fleet {
