@@ -105,9 +105,10 @@ class RealFleet:
     def cell(self, name, cell=0):
         """What a server says of a cell; empty if it says nothing."""
         try:
-            cells = json.loads(self.http(name, "/status")[1])["cells"]
+            code, body = self.http(name, "/status")
         except OSError:
             return {}
+        cells = [] if code == 503 else json.loads(body)["cells"]  # as when all of a hub's workers are starting
         return next((status for status in cells if status["cell"] == cell), {})
 
     def settled(self, name, cell=0):
