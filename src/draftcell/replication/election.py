@@ -145,7 +145,8 @@ class Election:
         if context.me.name not in names and context.gone is None and now > self._summoned_at + ABSENT_S:
             self.spare_since = self.spare_since or now
             self.waiting_for, self.awaited = "", []
-            self._poll_at = now + PROMISED_RESUME_S
+            # An offer is soon repeated, since a forgotten epoch deposes the primary that hears of it.
+            self._poll_at = self._offer_at if now < self._offer_at else now + PROMISED_RESUME_S
             if newest is not None and (context.copy.table or context.former()):  # its clock tells what has expired
                 for name in dict.fromkeys(each.primary.name for each in (newest, record or newest)):
                     context.send(name, PreVote(context.cell, 0))
@@ -165,10 +166,10 @@ class Election:
             return
         expired = stored and before and stored.dated == before.dated and stored.newer_than(before)
         wanted = stored and context.me.name in (*stored.added, *stored.lapsed)
-        if context.copy.table and (wanted or not expired) and now >= self._offer_at:
+        unknown = not expired and context.me.name not in context.candidates
+        if context.copy.table and (wanted or unknown) and now >= self._offer_at:
             self._offer_at = now + ABSENT_S
-            unknown = wanted or context.me.name not in context.candidates
-            for name in (name for name in context.candidates if unknown and name != context.me.name):
+            for name in (name for name in context.candidates if name != context.me.name):
                 context.send(name, PreVote(context.cell, 0, offers=True))
 
     def _ask(self, now: float) -> None:
