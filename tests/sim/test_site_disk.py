@@ -304,7 +304,8 @@ class Sited(Doubted):
         """Another server leads, and lists the disk but not the home."""
         self.stop(HOME)
         self.sim.run_for(6)
-        assert leaders(self.sim) == ["s1"]
+        assert leaders(self.sim) in (["s1"], ["s2"])  # they rank alike, so the first claim to reach the store wins
+        assert DISK in self.sim.record(0).names and HOME not in self.sim.record(0).names
         self.ask(0.5)
 
     def one_leader(self, for_s):
@@ -461,7 +462,7 @@ def the_home_is_restored_after_a_reload_that_its_disk_missed():
     assert leaders(sim) == [HOME]
 
 
-def a_standby_wakes_with_a_claim_that_the_store_has_lost(stations=()):
+def a_standby_wakes_with_a_claim_that_the_store_has_lost(stations=(), disk_first=False):
     """Its primary has listed others meanwhile, and the servers that it would merge have dropped out."""
     history = Sited(stations, servers=6)
     history.ask(1)
@@ -479,12 +480,19 @@ def a_standby_wakes_with_a_claim_that_the_store_has_lost(stations=()):
     sim.run_until(lambda: sim.store.values != records, 5, "the primary to list others")
     history.apart("s1", *dropped)
     sim.run_for(3)
+    if disk_first:
+        repairs.pop(0)()
+        sim.run_until(lambda: DISK not in replica.role._inheritance.awaited, 2, "the disk to be merged")
     for repair in repairs:
         repair()
     history.one_leader(8)
 
 
 def only_the_disk_has_heard_that_a_claim_is_barred():
+    a_standby_wakes_with_a_claim_that_the_store_has_lost(STATIONS, disk_first=True)
+
+
+def test_a_barred_claim_is_not_served_if_all_of_its_links_return_together():
     a_standby_wakes_with_a_claim_that_the_store_has_lost(STATIONS)
 
 
