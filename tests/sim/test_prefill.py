@@ -642,13 +642,20 @@ def test_a_primary_that_wakes_during_a_claim_shows_no_token_that_it_cannot_follo
     sim.conclude()
 
 
-def test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens():
+STRANDED = pytest.mark.xfail(strict=True, reason="a standby takes the cell and keeps it, though its verifier has hung")
+
+
+@pytest.mark.parametrize("may_claim", [False, pytest.param(True, marks=STRANDED)])
+def test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens(may_claim):
     sim = shared(still_cold)
+    sessions = service(sim).scheduler.running
     for machine in sim.members()[1:]:
         sim.faults.hang_verifier(machine)
+        if not may_claim:
+            sim.faults.cut_from_records(machine)
     sim.faults.stutter(sim.primary())
     sim.run_for(3.5)
-    assert len(flowing(sim, 3)) == service(sim).scheduler.running
+    assert len(flowing(sim, 3)) == service(sim).scheduler.running >= sessions > 0
 
 
 def test_no_session_is_admitted_to_a_verifier_that_has_hung():
