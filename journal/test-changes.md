@@ -376,3 +376,66 @@ The last section's repairs (90f18140, 5b16b944) only narrow excuses. With each o
 
 These fixes were each taken out, and a new test failed each time: the wait for a forgotten server, the text that lost a merge, a called-off move's rank and its two moves, the report of an arrival, waits through the store,
 a spoilt disk's notice, a request's wording, an old request's hash, a lone standby's takeover, a rival edition's denials, unreadable files in an erasure, and a gateway's key.
+
+## From b418ab5c
+
+A model that wrote none of these changes read them, as far as 6653266f.
+
+### Weaker, and mended
+
+| Change | What it let through | Now |
+| --- | --- | --- |
+| A drain stays for its bridges (9b83315a). | The test lost its limit of 25 s, and nothing said that such a server ever stops. | A test checks the stop at the drain's last limit. That is 15 minutes, which is the fix's cost. |
+| Four tables of plans have no reserve (ce641db4). | Three no longer covered a cell that has one. | Each has cases with one. |
+| A slow mover asks for an echo (2a60c84c). | Its vector let her send anything after that. | She sends nothing else in the same 2.5 s. |
+| A reply of 9,000 bytes in doubt needs no newcomer beside it (b81e2d22). | Rightly, as none fits, but either outcome passed. | None may be served. The expected failure has its old form. |
+
+### Looser, with cause
+
+| Change | Verdict, by reading |
+| --- | --- |
+| The watch drops a claim whose primary has died, if no disk has it (5bc77b55). | Sound. A standby that still takes over by it is judged at its own record, and a skipped standby is still caught. |
+| The watch judges a doubt by the disks at the claim (ea722050). | Sound. Only text that a disk gained since is excused, and only until the doubt ends. |
+| A crowd says a last word before its silence (13799022, 0d47f809). | It changes a failing test's timing, but a seat's 10 s run from a phone's last message. Both bounds are as they were. |
+| A damaged archive's sessions are all in one span (63393916). | The check is the same, but the log now backs an archive for one span only. |
+| A dead stand-in's test cuts the store off, and does not stop it (a6c30e26). | An easier fault. The harder one is two servers lost after a break, which [stops a cell](bugs/primary-lost-just-after-a-break.md). |
+| The model of three cells asks nothing at the cell of a forgotten move (6aac5366). | It covers more than before, and that gap has an expected failure. |
+
+The rest add cases, drop an expected failure, or follow a new rule. Every commit that eased a check says so in its title.
+
+### Promises
+
+Three are weaker, each so that a wait replaces a wrong answer:
+
+- After a plain power cut with one candidate dead, or a cut-off site's restart, riders get no notice until the missing servers answer or an operator acts (888f004f).
+- `recover` cannot serve a site that has lost both machines until one is replaced (dd8b0b70).
+- An admitted reply with no tokens waits for its error too, and in a small fleet a new candidate can cause that wait (db08a784).
+
+### Fixes that were taken out
+
+A new test failed on what the code does without each of 5abb74e5, e291189c, 24339e70, 4ce38371, d6230576, 9b83315a, 8e7b06b8, f6bbd47d, 8238ca04, c840a509, b9a58ac4 and ab1be14a.
+Each was run at the commit that gave it that test. Without fc08e600, its test fails only for a missing function.
+
+A seed of `chaos` is a poor test of a fix, since its run shifts:
+
+| Fix | Without it |
+| --- | --- |
+| Newcomers' prefixes (5d919eab) | Seed 91000157 passes, and did so when it was added. The table's test covers the forecast, and not the survey that feeds it. |
+| A cold standby's warning (0418e546) | Seed 65000179 passes, and it has no other test. The commit's other fix has one that fails. |
+| A hub's time (e291189c) | Both seeds failed at first. By baf8044f, 60002026 passes. |
+| The watch's doubt (ea722050) | By baf8044f, its seed passes. |
+
+### What was said to be impossible
+
+The arguments stand for [two copies of etcd](bugs/two-primaries-unseen.md), [a restored site](bugs/restored-site-serves-erased-text.md) and [a primary lost after a break](bugs/primary-lost-just-after-a-break.md).
+These ten are partly fixed again, and each file says what is left to try. Only the first was tried on the code, and no proposal was built.
+
+| Bug | Verdict |
+| --- | --- |
+| [A plug-in's template](bugs/running-client-keeps-its-template.md) | Refuted. Numbers that are no dates go unseen too. |
+| [A replaced notice](bugs/replaced-notice-in-doubt.md) | Refuted. A wait would do, at a cost. |
+| [A request that crashes an engine](bugs/calls-into-a-plug-in.md) | Refuted. Other phones could use another verifier. |
+| [A copy with no trace](bugs/copy-left-by-a-move.md) | It holds only while a cell is silent. |
+| [Unreadable files](bugs/erasure-takes-unread-files.md) | Only where the file may be the last copy |
+| [Sleeping through a removal](bugs/age-starts-again.md) | Only if no server that stayed awake answers, or the pause cannot be seen |
+| [A flood of links](bugs/strangers-stall-a-cell.md), [a restarted app](bugs/replies-wait-in-doubt.md), [a move across a cut](bugs/move-to-a-cell-that-is-cut-off.md), [weak phones](bugs/phones-too-weak-to-dial-in-time.md) | The main case holds, but each file itself names a part that could be mended. |

@@ -1,6 +1,6 @@
 # Text can outlast its retention although some disks saw the time pass
 
-State: impossible
+State: partly fixed
 
 Found by: the simulator's random faults, and the model of saved state
 
@@ -51,3 +51,8 @@ For the third, 0.4.0 saved an erasure as a second of one clock. A folder on unre
 ## The tests
 
 `tests/sim/test_outlasting.py` shows the first two, and the second is expected to fail. The model counts the third among its excuses.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. The second argument needs every server that stayed awake to be out of reach. If one answers, the sleepers still serve unless its note comes first.
+After a pause that they can see, they could ask, and wait a second of their five. That could not mend the test's case, in which all slept.

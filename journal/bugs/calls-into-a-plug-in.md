@@ -1,6 +1,6 @@
 # Calls into a plug-in had no guard and no bound
 
-State: impossible
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -75,3 +75,8 @@ So one restart is possible only by ending good replies, or by never running the 
 A server with a plug-in has two more processes that hold its tokenizer, and a third once a grammar has come. A gateway has two. An `Engine`'s `text` and its verifier no longer share a process with the server.
 
 That attempt broke `test_failed_batches_and_crashes_change_no_token`. I first changed the test to give such a turn again. It then failed once in a full run, on a blamed request, which showed the fault. The test is as it was again.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. The argument shows that one engine must restart twice, and not that other phones must wait for it.
+At the first crash, the replies that were not in that batch could go to another server's verifier, while the suspects stay behind.

@@ -1,6 +1,6 @@
 # A copy that a move left behind was served as the whole reply
 
-State: impossible
+State: partly fixed
 
 Found by: testers of moves, on real processes at 8abbf692
 
@@ -51,3 +51,8 @@ A wait or a refusal would have no end that this cell controls, and would fall on
 It would buy nothing with a deterministic engine, which the promises require: the second text is the first, token for token. An app that keeps its reply's cell across a restart avoids it.
 
 A copy that 0.5.0 left is the same, byte for byte, as one whose rider went home, so the same two histories apply.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. The two histories need a silent cell. While the reply's cell answers, the search with a time limit would find it, and only its cost speaks against that.
+More cheaply, the Python client could keep each reply's cell on disk by itself.

@@ -1,6 +1,6 @@
 # Any erasure deleted the files that a disk could not read
 
-State: impossible
+State: partly fixed
 
 Found by: a tester of [the fix for read errors](passing-read-error-destroyed-text.md), at 1a37dce4
 
@@ -33,3 +33,8 @@ A format with a key for each rider could destroy the key alone. It would not hel
 ## The tests
 
 `test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py`, and `tests/ops/test_erase_spares.py`. The test after the first is expected to fail.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. The two folders look alike, but their cells need not. If the cell has had no recovery since before the read failed, its primary has every saved token, so the file is no last copy.
+A server that has caught up from such a primary could delete the file for an erasure.

@@ -1,6 +1,6 @@
 # A rider waits in a cell that reaches no server of the old one
 
-State: impossible
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -29,3 +29,7 @@ those [are promised no rider's text](../../docs/fleet.md#how-far-prompts-travel)
 
 The argument stands. Having the phone confirm each ack before the old cell commits the next leaves the last ack just as uncertain. Saving every token at every station that a rider might reach would stop the old cell at the cut instead.
 A request that is only [repeated after a retention](old-request-waits-for-a-closed-cell.md) now starts over. A reply under way does not.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. A server of the cell's pool could carry the move while lending is on. The argument stands for a whole cut.

@@ -1,6 +1,6 @@
 # Very weak phones resume late after they lose every link
 
-State: impossible
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -23,3 +23,8 @@ Two limits are choices. One phone gets twelve equal shares at most, since weakne
 
 A smaller handshake would only move the limit. In 5 s that uplink carries 6,250 bytes, or 208 a phone. Even a protocol that sent one bare UDP packet with a session's id, 40 bytes, would fail at a channel of 0.0019.
 The server cannot send unasked, since the phones' links and perhaps their addresses are gone. Admission cannot help either: until the radio drops, a run in which it comes back strong is the same as one in which it does not.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. The arithmetic stands for the test's crowd, but not for the two limits that are choices.
+A lone weak phone could have more than twelve shares while it dials, out of what nobody is owed. A phone that dials slowly could try its servers together.

@@ -1,6 +1,6 @@
 # A cell in doubt gives riders a notice that was replaced
 
-State: impossible
+State: partly fixed
 
 Found by: a tester of the core, at 8abbf692
 
@@ -61,3 +61,8 @@ A tester of the fix cut the second disk's log short, in place of emptying it. Ri
 Every cell in doubt now keeps the missing server's latest notice, as `test_a_first_notice_that_only_the_missing_server_has_comes_back` shows.
 Counting any damaged disk as an emptied one was tried and undone, since each torn write then held the notice back with no end.
 But the folder already tells a torn last write from the loss of synced ones. So a copy saved that it was *spoilt*, until the second fix made that needless.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. A wait would be right in both histories, and would lose no notice. The second fix accepts the same wait for a candidate, and publishing or `recover --without` would end it.
+So this is a choice of cost. Build and measure it, at least for a fleet of nine to twenty, where a dead server is rare.

@@ -1,6 +1,6 @@
 # In a cell in doubt, some replies wait for up to 15 minutes
 
-State: impossible
+State: partly fixed
 
 Found by: a tester of the promises, at 8abbf692
 
@@ -45,3 +45,7 @@ The two could have served by themselves in between, so the doubt was needed.
 ## The tests
 
 `test_a_rider_who_moves_out_of_a_cell_in_doubt_resumes_in_time`, `tests/vectors/vouching.json`, and `tests/sim/test_asking_again.py`, whose restart is expected to fail.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. An app could vouch after a restart, given a call to store each token before it shows it, and each term before it sends to it. The argument stands for every other app, and for old phones.

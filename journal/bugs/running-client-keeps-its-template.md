@@ -1,6 +1,6 @@
 # A client keeps its chat template when its cell gives another model
 
-State: impossible
+State: partly fixed
 
 Found by: a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester, at 893e1479
 
@@ -53,6 +53,11 @@ A plug-in's argument may hold a key, so it is not in the name's checksum. If onl
 Then take two editions with those two days written in. All four write the same chats at every date that they could be shown, so writing the samples under a fixed clock would not help. The first pair must be served, and the second refused. That is an expected failure.
 
 **A client of 0.5.0** sends a finished prompt and no wording. One that wrote it with an old template sends the same bytes as an app that wants just that prompt, which must be answered.
+
+## Left to try
+
+A review found that this does not cover all that is left. The checksum leaves out far more than dates. `At most 1000 words` and `At most 5000 words` have the same one, as do `Use 2-3 sentences` and `Use 40-50 sentences`.
+It could leave out only what matches a day near today. And the four templates above do differ if the clock is fixed before the plug-in is *loaded*. The argument stands for clients of 0.5.0.
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # A device with no token could stall a cell, or keep weak phones out
 
-State: impossible
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -65,3 +65,7 @@ But an admitted phone need not look like a stranger when it dials again. It coul
 That was looked into, and not built. A page chooses only a WebSocket's URL and subprotocols, which are sent after the TLS handshake, and the gate drops links before that.
 The ticket is the only thing of the server's that a browser repeats in its first bytes. Python's `ssl` gives tickets as a handshake ends, before any token, so a flooder would have them too. And a phone has none for a standby that it has never dialled.
 So a pass could help only native clients, and the two histories above stand for browsers.
+
+## Left to try
+
+A review found that the argument does not cover all that is left. Native clients could have the pass. The argument covers only browsers, first links and phones of 0.5.0.
