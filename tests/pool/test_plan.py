@@ -91,6 +91,7 @@ def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
         (snapshot(32, [200] * 50), []),  # a wide pool needs none
         (snapshot(3, [200] * 9), []),
         (snapshot(3, [200] * 11, to_come=[10] * 9 + [900, 800], reserve=False), [9, 10]),  # the longest to live
+        (snapshot(3, [200] * 11, to_come=[10] * 9 + [900, 800]), [9, 9, 10, 10]),
         (snapshot(32, [200, 3000], reserve=False), [1]),
         (snapshot(32, [200, 3000]), [1, 1]),  # the standby that has the first copy may be lost too
         (snapshot(32, [200, 3000], suspect=[False, True]), []),
@@ -125,6 +126,8 @@ def test_a_quick_standby_tops_a_copy_up_only_once_that_is_worth_an_order():
     lacks = {(2, column): 100 if column < 20 else 10 for column in range(500)}
     plan = make_plan(snapshot(verifiers, [200] * 500, lacks=lacks, idle=[False, False, True], reserve=False))
     assert plan.orders and all(column < 20 for _, column in plan.orders)
+    plan = make_plan(snapshot(verifiers, [200] * 500, lacks=lacks, idle=[False, False, True]))
+    assert max(column for row, column in plan.orders if row == 2) < 20  # with a reserve, the other standby copies too
 
 
 @pytest.mark.parametrize(
@@ -146,6 +149,12 @@ def test_as_a_failover_nears_its_limit_copies_go_first_and_replies_may_not_outru
     count, tokens_s, hurried, outgrown
 ):
     plan = make_plan(snapshot(3, [200] * count, tokens_s=tokens_s, reserve=False))
+    assert (plan.hurried.any(), plan.outgrown) == (hurried, outgrown)
+
+
+@pytest.mark.parametrize(("count", "hurried", "outgrown"), [(10, False, False), (20, True, False), (25, True, True)])
+def test_with_a_reserve_copies_go_first_sooner(count, hurried, outgrown):
+    plan = make_plan(snapshot(3, [200] * count, tokens_s=200))
     assert (plan.hurried.any(), plan.outgrown) == (hurried, outgrown)
 
 

@@ -77,7 +77,7 @@ def test_so_does_one_that_only_the_missing_server_has(prompt_bytes, another_fits
         sim.faults.inject("wipe", sim.machines[name])()
         start()
     sim.run_to(20)
-    assert sim.record(0).unmerged and (flowing(sim) - {0} or not another_fits)
+    assert sim.record(0).unmerged and bool(flowing(sim) - {0}) == another_fits
     starts[2]()
     sim.run_until(lambda: 0 in flowing(sim, 0.5), 5, "the reply to go on")
 
@@ -85,7 +85,7 @@ def test_so_does_one_that_only_the_missing_server_has(prompt_bytes, another_fits
 @pytest.mark.xfail(strict=True, raises=LateError, reason="no-cache-after-a-doubt.md")
 def test_even_if_its_phone_does_not_say_how_long_it_is(monkeypatch):
     monkeypatch.setattr("draftcell.engine.lending.placement.Placement.room_of", lambda *_: 0)
-    test_so_does_one_that_only_the_missing_server_has(9000, False)
+    test_so_does_one_that_only_the_missing_server_has(9000, True)  # or so the cell believes
 
 
 def test_two_workers_that_each_keep_room_for_such_a_reply_leave_newcomers_their_part(monkeypatch):

@@ -71,3 +71,13 @@ def test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain(monkeypatch, re
     sim.run_for(60)
     assert old.process.alive == (reply_tokens == 3000)
     sim.conclude()
+
+
+def test_such_phones_cannot_keep_a_draining_server_for_ever(monkeypatch):
+    monkeypatch.setattr("draftcell.client.links.SPARE_GAP_S", 1000)
+    monkeypatch.setattr("draftcell.server.stopping.RUN_OUT_WITHIN_S", 30)
+    old = (sim := running(LONG)).primary()
+    sim.faults.inject("drain")
+    sim.run_for(29)
+    assert old.process.alive
+    sim.run_until(lambda: not old.process.alive, 10, "the drained server to stop")
