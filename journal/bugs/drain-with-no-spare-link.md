@@ -39,12 +39,10 @@ A drain lasts at least 0.5 s past its handover, and up to 15 s with a client tha
 A client that keeps no spare link, and does not dial the primary while it is relayed, had to dial when the drained server stopped, if its reply had lasted those 15 s. The packaged clients do both.
 That takes three round trips and 356 bytes, or 900 with TLS. At the 250 bytes a second of a weak phone on 0.1% that is 1.4 or 3.6 s, on top of the wait so far.
 
-The server now stays until those replies end, within the 15 minutes that any stop may take. After 15 s, a bridge closes at the phone's next ask, so the phone dials while it is owed nothing.
-Any such client can therefore hold up a stop for the length of one reply. With 40 of them and replies of 60 tokens, a simulated stop took under 48 s, where the limit had been 25 s.
+In 9b83315a the server stayed until those replies ended, within the 15 minutes that any stop may take. After 15 s, a bridge closed at the phone's next ask, so the phone dialled while it was owed nothing.
+That kept the 2 s, and was undone. One such client could hold up each server's restart for the length of its reply, and eight tests of a change of model no longer finished. A bridge that is closed early where the phone could dial in time is left to try.
 
-`test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain` in `tests/sim/test_spare_links.py` shows it. It used to demand a stop within 25 s too.
-
-What is left is a reply that outlasts the 15 minutes. No test shows that.
+`test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain` in `tests/sim/test_limits_of_time.py` is expected to fail.
 
 ## Closing bridges one at a time
 

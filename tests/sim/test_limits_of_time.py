@@ -60,6 +60,17 @@ def test_phones_resume_when_the_radio_comes_back_with_a_very_weak_signal():
     sim.conclude()
 
 
+@known("drain-with-no-spare-link", "fair was broken")
+def test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain(monkeypatch):
+    monkeypatch.setattr("draftcell.client.links.SPARE_GAP_S", 1000)
+    riders = LONG | {"count": 40, "channel": 0.1, "round_trip_ms": 300}
+    sim = running(riders, uplink={"capacity_mbit_s": 1}, for_s=10)
+    old = sim.primary()
+    sim.faults.inject("drain")
+    sim.run_until(lambda: not old.process.alive, 25, "the drained server to stop")
+    sim.conclude()
+
+
 @known("move-to-a-cell-that-is-cut-off", "resume was broken")
 def test_a_rider_resumes_in_a_cell_that_reaches_no_server_of_the_old_one():
     sim = running(LONG | {"cell": 0, "count": 2}, LONG | {"cell": 4, "count": 2}, servers=8)

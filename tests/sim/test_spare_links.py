@@ -58,26 +58,3 @@ def test_a_draining_server_bridges_them_until_they_have_dialled_its_successor(mo
     sim.run_until(lambda: not old.process.alive, 8, "the drain to end")
     sim.conclude()
     assert epochs(sim) == 2
-
-
-@pytest.mark.parametrize("reply_tokens", [3000, 60])
-def test_a_weak_phone_that_keeps_no_spare_link_rides_out_a_drain(monkeypatch, reply_tokens):
-    """The server stays for the replies under way, but not for those that the same phones go on asking for."""
-    monkeypatch.setattr("draftcell.client.links.SPARE_GAP_S", 1000)
-    riders = LONG | {"count": 40, "channel": 0.1, "round_trip_ms": 300, "reply_tokens": reply_tokens}
-    sim = running(riders, uplink={"capacity_mbit_s": 1}, for_s=10)
-    old = sim.primary()
-    sim.faults.inject("drain")
-    sim.run_for(60)
-    assert old.process.alive == (reply_tokens == 3000)
-    sim.conclude()
-
-
-def test_such_phones_cannot_keep_a_draining_server_for_ever(monkeypatch):
-    monkeypatch.setattr("draftcell.client.links.SPARE_GAP_S", 1000)
-    monkeypatch.setattr("draftcell.server.stopping.RUN_OUT_WITHIN_S", 30)
-    old = (sim := running(LONG)).primary()
-    sim.faults.inject("drain")
-    sim.run_for(29)
-    assert old.process.alive
-    sim.run_until(lambda: not old.process.alive, 10, "the drained server to stop")

@@ -28,18 +28,7 @@ from draftcell.protocol.limits import (
     STATUS_EVERY_S,
 )
 from draftcell.protocol.peer import Condition, Member
-from draftcell.protocol.phone import (
-    Alive,
-    Ask,
-    Enquire,
-    FromPhone,
-    Kept,
-    Resume,
-    Status,
-    encode,
-    encode_status,
-    sealing_key,
-)
+from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Resume, Status, encode, encode_status, sealing_key
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Occupant, Primary
 from draftcell.replication.replica import Replica
@@ -345,8 +334,6 @@ class Cell:
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
             service.reach.heard_at = now
-            if type(message) is Ask and self._relayed.closes_for(message, connection, service.scheduler.seats):
-                return
             if type(message) is Resume and service.scheduler.seats.served_s < SEAT_KEPT_S:
                 self.meter.outage_s[connection.phone] = message.waited_ms / 1000
             if not (self._riders and self._riders.repeats(connection, message, now)):

@@ -223,10 +223,11 @@ class Node:
     def running_out(self) -> bool:
         """A drain is waiting for a prefill or for replies to end, since a handover now would break their 2 s.
 
-        Or it is the only verifier that has some reply's text, or among the last of their engine, or a reply's bridge.
+        Or it is the only verifier that has some reply's text, or among the last of their engine.
         """
         unsafe = any(cell.service is not None and cell.service.handover.unsafe for cell in self.cells.values())
-        return unsafe or self._helping()
+        now, texts = self._clock.time(), self.lender.texts
+        return unsafe or texts.kept or (self.resources.prefill.needed and texts.live(now) > 0)
 
     def discard(self) -> None:
         """Delete every session of a drained server, which takes no more for as long as it is drained."""

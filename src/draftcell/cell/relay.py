@@ -21,21 +21,17 @@ from math import inf
 import msgspec
 
 from draftcell.cell.handover.reach import STRANDED_S, Links
-from draftcell.cell.handover.rule import RUN_OUT_WITHIN_S
 from draftcell.engine.seating.connections import PhoneConnection, PhoneListener
 from draftcell.engine.seating.seat import STARTING, Seat
-from draftcell.engine.seating.seats import Seats
 from draftcell.protocol import peer
 from draftcell.protocol.access import Grant
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import FromRelay, Member, ToRelay
-from draftcell.protocol.phone import Ask
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S, ANSWER_S
 
 COUNT_BYTES = 4
-BRIDGED_S = 15.0  # for which a bridge takes new requests; a client gives one handshake 12 s
-HANDED_OVER = "the handover is over"
+BRIDGED_S = 15.0  # for which a drain waits for bridged phones; a client gives one handshake 12 s
 NO_LINK = 0  # for an event that is about a phone, and none of its links
 
 openings = msgspec.msgpack.Decoder(tuple[Grant, str, int])
@@ -106,7 +102,7 @@ class Relay:
     def bridging(self, now: float) -> bool:
         """Phones depend on this server since its handover, or the new primary has yet to say whether any do."""
         asked_s = ANSWER_S + 3 * self._context.round_trip_s(self.primary.name) if self.primary else 0.0
-        return now < self._handed_over_at + (RUN_OUT_WITHIN_S if self._bridges else asked_s)
+        return now < self._handed_over_at + (BRIDGED_S if self._bridges else asked_s)
 
     def follow(self, record: peer.Record | None) -> None:
         epoch, primary = (record.epoch, record.primary) if record else (0, None)
@@ -226,15 +222,6 @@ class RelayedPhones:
                 self.bridged[phone] = now
                 self._courier.tell(self._predecessor, NO_LINK, Event.BRIDGE, phone.encode())
 
-    def closes_for(self, ask: Ask, link: PhoneConnection, seats: Seats) -> bool:
-        """An old bridge only finishes its reply. Its phone dials for the next, while it is owed nothing."""
-        if seats.served_s < BRIDGED_S or link.phone not in self.bridged or link.relayed != self._predecessor:
-            return False
-        if (seat := seats.by_phone.get(link.phone)) is not None and seat.has_answered(ask):
-            return False
-        link.close(HANDED_OVER)
-        return True
-
     def release_bridges(self, seats: Mapping[str, Seat], now: float) -> None:
         """Close those whose phones have a link of their own or are owed nothing, once the last acks have passed."""
         for phone, needed_at in list(self.bridged.items()):
@@ -246,7 +233,7 @@ class RelayedPhones:
             elif now > needed_at + ABSENT_S:
                 del self.bridged[phone]
                 for link in links:
-                    link.close(HANDED_OVER)
+                    link.close("the handover is over")
 
     def receive(self, sender: Member, message: FromRelay, leading: bool) -> None:
         for number, event, data in message.events:

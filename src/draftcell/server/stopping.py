@@ -5,10 +5,9 @@ import socket
 from contextlib import suppress
 from typing import Protocol
 
-from draftcell.cell.handover.rule import RUN_OUT_WITHIN_S
-
 DRAIN_WITHIN_S = 23.0  # of the 25 s that a stop may take; the rest is for closing the folder and exiting
 LAST_CALL_S = 8.0  # before the deadline, which is kept for the handover itself
+RUN_OUT_WITHIN_S = 900.0  # and then a cell moves whatever that costs, as riders who move in could keep it for ever
 SERVICE_MANAGER_S = 45.0
 
 

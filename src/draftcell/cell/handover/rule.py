@@ -21,7 +21,6 @@ from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, PROBE_EV
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
 STALLED_S = TOO_LONG_S / 2  # a delay that is enough for a primary to be failing
 LONGEST_COOLDOWN_S = 600.0
-RUN_OUT_WITHIN_S = 900.0  # and then a drain ends whatever that costs, as riders who move in could keep it for ever
 MOVE_TRIPS = 5
 UNSHAPED_S = 2 * PROBE_EVERY_S + ANSWER_S  # by which every standby that lacks the shaper has said so
 UNPLANNED_STEPS = 2
