@@ -1,6 +1,6 @@
 # An old edition took new servers for removed ones
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the operator's tools, at f6f69d26
 

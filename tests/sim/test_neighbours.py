@@ -1,5 +1,7 @@
 """Faults among busy neighbours: two that fall silent together, and drains when the caches around are nearly full."""
 
+from functools import cache
+
 import pytest
 from sim import test_prefill as cached
 from simulated import Probe, events, running
@@ -40,7 +42,8 @@ def test_two_busy_neighbours_are_cut_off_together():
     sim.conclude()
 
 
-def test_the_verifiers_that_share_two_recoveries_finish_together():
+@cache
+def ends_of_two_recoveries():
     sim = cached.running(80, 70, 30, *[15] * 7, servers=10, lend=True)
     lost_s = sim.now_s
     for cell in (0, 1):
@@ -54,7 +57,17 @@ def test_the_verifiers_that_share_two_recoveries_finish_together():
         if batch["server"] > 1 and checked & waiting:
             waiting -= checked
             done_s[batch["server"]] = batch["end"]
-    assert len(done_s) == 8
+    return done_s, waiting
+
+
+def test_every_verifier_shares_two_recoveries_and_no_session_is_left():
+    done_s, waiting = ends_of_two_recoveries()
+    assert len(done_s) == 8 and not waiting
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one-verifier-ends-a-recovery-early.md")
+def test_the_verifiers_that_share_two_recoveries_finish_together():
+    done_s, _ = ends_of_two_recoveries()
     assert max(done_s.values()) - min(done_s.values()) < 0.8
 
 

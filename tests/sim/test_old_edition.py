@@ -38,3 +38,8 @@ def test_a_silent_disk_has_left_its_site_only_if_a_later_edition_lacks_it(editio
     sim.faults.inject_into("kill", [sim.machines[DISK]])
     give(sim, DISK, edition)
     assert (sim.primary().name, sim.record(0).site) == (HOME, () if gone else SITE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-edition-gave-up-new-servers.md")
+def test_a_former_candidate_is_not_forgotten_because_a_rival_edition_lacks_it():
+    test_a_former_candidate_is_forgotten_only_if_a_later_edition_lacks_it("2-rival", gone=False)
