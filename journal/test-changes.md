@@ -428,7 +428,7 @@ A seed of `chaos` is a poor test of a fix, since its run shifts:
 ### What was said to be impossible
 
 The arguments stand for [two copies of etcd](bugs/two-primaries-unseen.md), [a restored site](bugs/restored-site-serves-erased-text.md) and [a primary lost after a break](bugs/primary-lost-just-after-a-break.md).
-These ten are partly fixed again, and each file says what is left to try. Only the first was tried on the code, and no proposal was built.
+These eleven are partly fixed again, and each file says what is left to try. Only the first was tried on the code, and no proposal was built.
 
 | Bug | Verdict |
 | --- | --- |
@@ -439,3 +439,8 @@ These ten are partly fixed again, and each file says what is left to try. Only t
 | [Unreadable files](bugs/erasure-takes-unread-files.md) | Only where the file may be the last copy |
 | [Sleeping through a removal](bugs/age-starts-again.md) | Only if no server that stayed awake answers, or the pause cannot be seen |
 | [A flood of links](bugs/strangers-stall-a-cell.md), [a restarted app](bugs/replies-wait-in-doubt.md), [a move across a cut](bugs/move-to-a-cell-that-is-cut-off.md), [weak phones](bugs/phones-too-weak-to-dial-in-time.md) | The main case holds, but each file itself names a part that could be mended. |
+| [A large train](bugs/train-into-a-full-cell.md) | It holds from 201 riders, and not from 151. |
+
+### Later changes
+
+5efd410b, 650b4685 and 4c2525d7 are as strict, by reading. 46f779e2 is stricter: its test had passed with no tokens at all, and that history is now an expected failure.

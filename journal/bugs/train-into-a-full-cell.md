@@ -1,6 +1,6 @@
 # Riders who moved into a full cell waited for a seat
 
-State: impossible
+State: partly fixed
 
 Found by: the review of 0.3.0
 
@@ -63,3 +63,7 @@ The case with a cache was taken to work, since the old verifier already went on 
 
 Four of 30 random trains then broke a time. In two, the new verifier was judged full by its batches alone, although prefill took one of its two slots. It is now judged as admission judges it.
 The others met [an older bug](warm-copy-kept-a-rider-from-its-turns.md).
+
+## Left to try
+
+A review found that the arithmetic begins at 201 riders, and shares run out at 151, or sooner among weak phones. Admitting newcomers only up to 800 would cover 200, and a fifth of the uplink could be kept whatever the signals.
