@@ -385,7 +385,7 @@ A model that wrote none of these changes read them, as far as 6653266f.
 
 | Change | What it let through | Now |
 | --- | --- | --- |
-| A drain stays for its bridges (9b83315a). | The test lost its limit of 25 s, and nothing said that such a server ever stops. | A test checks the stop at the drain's last limit. That is 15 minutes, which is the fix's cost. |
+| A drain stays for its bridges (9b83315a). | The test lost its limit of 25 s, and nothing said that such a server ever stops. | 9a3d8085 undid the fix, and put the old expected failure back. |
 | Four tables of plans have no reserve (ce641db4). | Three no longer covered a cell that has one. | Each has cases with one. |
 | A slow mover asks for an echo (2a60c84c). | Its vector let her send anything after that. | She sends nothing else in the same 2.5 s. |
 | A reply of 9,000 bytes in doubt needs no newcomer beside it (b81e2d22). | Rightly, as none fits, but either outcome passed. | None may be served. The expected failure has its old form. |
@@ -444,3 +444,4 @@ These eleven are partly fixed again, and each file says what is left to try. Onl
 ### Later changes
 
 5efd410b, 650b4685 and 4c2525d7 are as strict, by reading. 46f779e2 is stricter: its test had passed with no tokens at all, and that history is now an expected failure.
+8debdd04 keeps its limit of 0.8 s, but marks a test that used to pass as [expected to fail](bugs/one-verifier-ends-a-recovery-early.md). That records a regression, and does not mend it.
