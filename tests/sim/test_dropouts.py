@@ -1,7 +1,9 @@
 """A radio that drops out is noticed quickly, and nothing else sets off a cell's worth of handshakes."""
 
+from itertools import pairwise
+
 import pytest
-from simulated import fleet, longest_gap_s
+from simulated import events, fleet, longest_gap_s
 
 from draftcell.client.links import CALL
 from draftcell.client.lookout import CALL_EVERY_S
@@ -23,11 +25,16 @@ def settled(monkeypatch, fixed_ms=30, riders=None, **keys):
 
 
 def test_phones_are_back_within_a_second_of_each_change_of_address(monkeypatch):
+    """Waits count from each change, since a healthy cell may have left a phone waiting for 0.8 s just before it."""
     sim = settled(monkeypatch)
     for _ in range(3):
+        changed_s = sim.now_s
         sim.faults.inject("new_address")()
         sim.run_for(5)
-    assert longest_gap_s(sim, 10) < 1
+        acks = events(sim, "ack", changed_s)
+        for phone in range(PHONES):
+            times = [changed_s, *(row["t"] - sim.start_s for row in acks if row["phone"] == phone), sim.now_s]
+            assert max(later - earlier for earlier, later in pairwise(times)) < 0.9
     assert len(sim.dials) == 3 * 3 * PHONES
     sim.conclude()
 
