@@ -202,3 +202,29 @@ def test_a_primary_that_may_have_been_replaced_does_not_spare_the_start_of_a_rep
     sim.run_for(0.5)
     old.node.records.take(ERASURE, {ERASURE: 20.0})
     assert old.node.copies[0].table.get(name) is None
+
+
+SHORT_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
+
+
+@pytest.mark.parametrize("cut_for_s", [pytest.param(0.1, marks=SHORT_COPY), 0.5])
+def test_a_primary_that_hears_of_an_erasure_just_after_a_cut_leaves_no_short_copy(cut_for_s):
+    sim = running(QUIET, servers=4, for_s=4)
+    old, erased_at = sim.primary(), sim.world.now - 20
+    sim.watch.erased.add((first := Probe(sim)).ask(LONG))
+    sim.run_for(1)
+    repairs = sim.faults.inject("partition", old), sim.faults.cut_from_records(old)
+    sim.run_for(cut_for_s)
+    old.node.records.take(ERASURE, {ERASURE: sim.world.now - erased_at})
+    first.link.close()
+    sim.run_for(3)
+    (probe := Probe(sim)).resume(LONG, 0)
+    sim.run_for(5)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = erased_at
+    sim.run_for(8)
+    for repair in repairs:
+        repair()
+    sim.run_for(15)
+    kept = stored(sim, LONG)
+    assert kept is None or len(kept) >= len(probe.tokens())
