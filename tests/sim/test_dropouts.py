@@ -31,10 +31,12 @@ def test_phones_are_back_within_a_second_of_each_change_of_address(monkeypatch):
         changed_s = sim.now_s
         sim.faults.inject("new_address")()
         sim.run_for(5)
-        acks = events(sim, "ack", changed_s)
+        acks, waits_s = events(sim, "ack", changed_s), []
         for phone in range(PHONES):
             times = [changed_s, *(row["t"] - sim.start_s for row in acks if row["phone"] == phone), sim.now_s]
             assert max(later - earlier for earlier, later in pairwise(times)) < 0.9
+            waits_s.append(times[1] - changed_s)
+        assert sum(waits_s) / PHONES < 0.6
     assert len(sim.dials) == 3 * 3 * PHONES
     sim.conclude()
 
