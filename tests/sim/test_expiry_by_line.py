@@ -493,3 +493,22 @@ def test_no_write_holds_every_session_of_a_line_that_was_closed_elsewhere(monkey
     monkeypatch.setattr(Primary, "write", lambda self, *args: sizes.append(len(args[0])) or write(self, *args))
     sim.call(sim.primary(), lambda: primary.ageing.meet({primary.table.line: (0, lines.CLOSED)}, {}))
     assert max(sizes) < riders <= sum(sizes)
+
+
+IDLE_SEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="idle-seat-renews-a-finished-reply.md")
+
+
+@pytest.mark.parametrize("speaks", [False, pytest.param(True, marks=IDLE_SEAT)])
+def test_the_finished_replies_of_a_crowd_that_has_gone_expire_whether_or_not_another_phone_speaks(speaks):
+    sim = running(QUIET, retention_s=15)
+    crowd = [Probe(sim, name=f"rider{n}") for n in range(8)]
+    sessions = [each.ask(SHORT) for each in crowd]
+    for each in crowd:
+        each.finish()
+    for each in crowd:
+        each.link.close()
+    sim.run_for(7.5)
+    if speaks:
+        Probe(sim).send(wire.Alive())
+    sim.run_for(20)
+    assert not any(map(sim.primary().node.copies[0].table.get, sessions))
