@@ -25,7 +25,7 @@ The cell could check a saved session's wording instead. That needs a new format,
 
 A seeded request is generated again for each model. With `--server`, a gateway's first requests are sent twice.
 
-Models are told apart by the name that phones are shown, so new weights need a new name, and not only a new parent folder.
+Models are told apart by the name that phones are shown, so [new weights need a new name](new-weights-under-the-same-name.md), and not only a new parent folder. And [repeats alone](repeat-hides-a-change-of-model.md) do not tell a gateway of a change.
 
 ## The tests
 

@@ -16,7 +16,9 @@ from draftcell.models.base import CRASHES
 from draftcell.models.plugin.recovery import BLAMED
 from draftcell.models.plugin.verifier import UNREADABLE
 from draftcell.models.standin.words import Words
+from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Error
+from draftcell.protocol.wording import Wording
 
 DIM = "\x1b[2m"
 
@@ -142,3 +144,13 @@ async def test_a_pipe_gets_only_final_text_even_if_colour_is_forced(monkeypatch,
     async with StubCell([500, 600, 700, 0]) as cell, Client(cell.urls, "ada") as client:
         await Turn(client, Words(), Console(stderr=True), 1, 0.0).take(Conversation(Words(), None, 9), "A")
     assert capsys.readouterr().out == b"".join(map(Words().piece, [500, 600, 700])).decode() + "\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chat-keeps-an-old-context.md")
+@in_loop
+async def test_history_that_fits_a_new_models_longer_context_is_kept():
+    async with StubCell([]) as cell, Client(cell.urls, "ada") as client:
+        conversation = Conversation(Words(), None, 9)
+        for line, cell.reply, context in ("A", [5, 0], 16), ("B", [5, 6], 16), ("Trains? " * 9, [5, 0], 1024):
+            await Turn(client, Words(), Console(), 1, 0.0, Wording(1, 1, context)).take(conversation, line)
+        assert conversation._turns[0] == ChatMessage("user", "B")  # whose reply filled the old context

@@ -129,3 +129,19 @@ def test_clients_follow_a_pilot_with_another_tokenizer_as_it_loses_a_server_and_
         assert asyncio.run(app(f"http://127.0.0.1:{fleet.settings.server('a').port}")) == usuals != pilots
         fleet.start("b")
         assert until(lambda: text_by(pilot, running), 300) == pilots
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeat-hides-a-change-of-model.md")
+@in_loop
+async def test_a_gateway_follows_a_change_of_model_although_its_next_request_is_a_repeat():
+    class Saving(Giving):
+        """As a true cell does, it gives a saved reply whatever the wording."""
+
+        def __bool__(self):
+            *saved, asked = (session_id("phone 0", request) for request in self.cell.requests)
+            return asked not in saved and super().__bool__()
+
+    async with serving(stations=followed(Words())) as (cell, sdk):
+        for name, label in (2, "old"), (3, "new"):
+            cell.answer = Saving(cell, Wording(2, name, 100))
+            assert (await sdk.chat.completions.create(**ANY, seed=42)).model == label

@@ -1,13 +1,15 @@
 """No model begins a reply to a prompt that was written for another."""
 
 import pytest
-from sim.test_engines import NEW, OLD, REQUEST, TOKENIZER, pilot_at, started, with_another_tokenizer
+from sim.test_engines import NEW, OLD, REQUEST, TOKENIZER, new, pilot_at, started, with_another_tokenizer
 from simulated import Probe
 
 from draftcell.lab.check.target import target_reply
+from draftcell.lab.sim import switching
 from draftcell.lab.sim.verifier import Accelerator
 from draftcell.protocol import phone as wire
 from draftcell.protocol.wording import Wording
+from draftcell.settings import PilotSettings
 
 SHORT = wire.Request(REQUEST.prompt, REQUEST.seed, 5)
 
@@ -69,3 +71,35 @@ def test_a_phone_whose_tokenizer_is_no_longer_given_is_told_which_model_is(monke
     probe = Probe(sim, tokenizer=TOKENIZER + 1)
     probe.send(wire.Ask(1, SHORT, wording=Wording(NEW)))
     assert probe.wait_for(wire.Error).wording.template == OLD
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new-weights-under-the-same-name.md")
+def test_new_weights_under_the_same_name_have_another_wording():
+    """The wording is all that keeps two models' replies apart at a gateway."""
+    sim = started()
+    old = sim.primary(0).node.lender.engine
+    switching.switch(sim, new(sim))
+    now = sim.primary(0).node.lender.engine
+    assert (now.identity == old.identity, now.wording == old.wording) == (False, False)
+
+
+OWN_CONTEXT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="primary-vets-with-its-own-model.md")
+
+
+@pytest.mark.parametrize("cell", [0, pytest.param(2, marks=OWN_CONTEXT)], ids=["runs it", "borrows it"])
+def test_a_primary_takes_a_prompt_that_fits_the_pilots_longer_context(monkeypatch, cell):
+    def objection(self, request):
+        tokens = sum(part.tokens for part in self.parts(b"", request))
+        return f"{tokens} tokens must fit in {self.context_tokens}" if tokens >= self.context_tokens else ""
+
+    monkeypatch.setattr(Accelerator, "context_tokens", property(lambda self: 1024 if self.seed == NEW else 512))
+    monkeypatch.setattr(Accelerator, "objection", objection)
+    sim = started()
+    switching.switch(sim, sim.fleet.model, PilotSettings(stations=("s0", "s2"), servers=("s0", "s1"), model=new(sim)))
+    sim.settle()
+    sim.run_for(2)
+    probe, request = Probe(sim, cell=cell), wire.Request("Trains? " * 350, 1, 5)
+    probe.send(wire.Ask(1, request))
+    assert isinstance(probe.wait_for(wire.Admit | wire.Error), wire.Admit)
+    probe.finish()
+    assert probe.tokens() == target_reply(NEW, request)
