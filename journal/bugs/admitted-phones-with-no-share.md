@@ -1,6 +1,6 @@
 # Admitted phones were left with no share after a change of primary
 
-State: fixed
+State: partly fixed
 
 Found by: [the last check of the promises](../promise-checks.md)
 
@@ -67,6 +67,6 @@ The last five tests in `tests/sim/test_shares_kept.py` show it.
 
 ## What no primary can do
 
-A rider who moves in while the shaper cannot be reached gets tokens, but no share until it can. No message can give one, and holding the reply back would break its 5 s as well.
+A rider who moves in while the shaper cannot be reached gets tokens, but no share until it can. No message can give one, and holding the reply back would break its 5 s as well. A test in `tests/sim/test_what_fixes_left.py` is expected to fail.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.

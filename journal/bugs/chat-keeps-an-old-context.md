@@ -6,7 +6,7 @@ Found by: a tester of the clients, at ab1be14a
 
 ## How it showed
 
-On real servers, a chat filled a context of 256 tokens, and `switch-model` raised it to 1,024. A later question was then answered as if it were the chat's first. If no turn had filled the old context, the history was kept.
+In one run on real servers, a chat filled a context of 256 tokens, and `switch-model` raised it to 1,024. A later question was then answered as if it were the chat's first. If no turn had filled the old context, the history was kept.
 
 ## What causes it
 

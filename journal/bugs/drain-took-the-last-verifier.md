@@ -16,7 +16,9 @@ A server was needed only for its copy of a cell. And a primary reported a missin
 
 `drain` and `restart` leave a server alone if no other that may check one of its cells has a verifier that takes work. A primary with no verifier in reach reports an outage.
 
-So `restart` and `switch-model` no longer restart a fleet's only verifier. Stop and start it by hand.
+## What it cost
+
+`restart` and `switch-model` no longer restart a fleet's only verifier. Stop and start it by hand.
 
 ## The tests
 

@@ -14,7 +14,11 @@ Each worker took the order by itself, and a new one inherited only what the old 
 
 ## The fix
 
-One worker judges the order, and the parent then keeps it for every worker and its successors. That holds for `--undo` too. A hub is draining if any worker is. An order takes one more call to a worker.
+One worker judges the order, and the parent then keeps it for every worker and its successors. That holds for `--undo` too. A hub is draining if any worker is.
+
+## What it cost
+
+An order takes one more call to a worker.
 
 ## The test
 

@@ -15,7 +15,11 @@ Each server also gave up any holder that its own fleet file lacked. To a server 
 
 ## The fix
 
-A server gives up only the names that it is sent. The command adds those that a cell waits for and the current edition lacks (87bd9adf). It takes no more calls.
+A server gives up only the names that it is sent. The command adds those that a cell waits for and the current edition lacks (87bd9adf).
+
+## What it cost
+
+It takes no more calls.
 
 ## The test
 

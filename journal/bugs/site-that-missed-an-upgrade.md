@@ -15,7 +15,7 @@ The store and the other servers [shut out another release](../one-release-at-a-t
 
 ## What was done
 
-`erase` now says that a silent server erases the text once it is back on this release. No fix was built. The site runs 0.5.0's code, so only a message in that release's terms could reach it, and servers keep no code for those.
+`erase` now says that a silent server erases the text once it is back on this release. No fix was built, so there is no cost to record. The site runs 0.5.0's code, so only a message in that release's terms could reach it, and servers keep no code for those.
 Upgrading the site ends it. So does `erase --id` once the site answers, since the command calls its admin port. In one run with real servers of 0.5.0, that exited with 0, and left the text in no file.
 
 ## The test

@@ -34,4 +34,4 @@ A first try also waived the cell's own failover, which cut most of the heir's sp
 
 ## The test
 
-In `tests/sim/test_admission.py`, such a cell admits nobody until its neighbour's failover has the time, and then opens by itself.
+In `tests/sim/test_admission.py`, such a cell admits nobody until its neighbour's failover has the time, and then opens by itself. A test in `tests/sim/test_what_fixes_left.py` wants it to admit meanwhile, and is expected to fail.
