@@ -15,6 +15,7 @@ RETRY_S = 1.0
 RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
 RETRY_RESUME_S = 0.25
 LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
+POOL_FULL_S = 2.0
 RUSH, RUSHED_AFTER_S = 8, 2 * HEARTBEAT_S  # newcomers who are let in between two reviews, once the next is overdue
 STAFF_KEPT_S = 900.0  # after one of the staff has asked, for which a seat is kept for that phone
 SPARE_STAFF_PART = 0.01  # of the seats, that are meanwhile kept for staff who have yet to ask
@@ -49,7 +50,7 @@ class Admission:
         self._staff: dict[str, float] = {}
         self._capacity = capacity
         self._resuming: dict[str, float] = {}
-        self._line_until = 0.0
+        self._line_until, self._pool_full_at = 0.0, -inf
         self._arrivals, self._reviewed_at = 0, inf
 
     def review(self, now: float) -> None:
@@ -74,7 +75,7 @@ class Admission:
 
     def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
         self._resuming.pop(phone, None)
-        seats = self._seats()
+        seats = self._seats(now)
         free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
         if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
             return None
@@ -94,9 +95,12 @@ class Admission:
         self._line_until = now + LINE_KEPT_S
         return full(Limit.CPU, phone, now, retry_s)
 
-    def _seats(self) -> int:
-        """That may be filled now."""
-        spent = self._capacity.overfull(len(self._seated)) and self._pool_full()
+    def _seats(self, now: float) -> int:
+        """That may be filled now. A pool goes unreviewed whenever this verifier has a turn to spare, so that it was
+        full counts for a while."""
+        if self._pool_full():
+            self._pool_full_at = now
+        spent = self._capacity.overfull(len(self._seated)) and now < self._pool_full_at + POOL_FULL_S
         return min(self._capacity.for_new(), 1 if spent else MAX_SEATS)
 
     def _kept(self, seats: int, free: int) -> int:
