@@ -138,6 +138,12 @@ class Phones:
         self._published = None if options.drafter else await first.ngrams()
 
     async def _load(self, other: OtherModelError) -> Model:
+        model = await self._given_model(other)
+        if self._options.model and model.text.tokenizer != self.stations.model.text.tokenizer:
+            raise DeniedError(printable(f"the cell's model, {model.name}, has another tokenizer than --model"))
+        return model
+
+    async def _given_model(self, other: OtherModelError) -> Model:
         """The model that a cell has begun to give. Only a fleet file has its whole name, or may name a plug-in."""
         if (filed := await asyncio.to_thread(self._filed_model, other.wording)) is not None:
             return filed

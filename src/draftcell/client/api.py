@@ -13,7 +13,14 @@ from msgspec.structs import replace
 
 from draftcell.client.addresses import is_encrypted
 from draftcell.client.credential import Renewable, TokenSource
-from draftcell.client.errors import ClientError, DeniedError, OtherModelError, RefusedError, UnavailableError
+from draftcell.client.errors import (
+    ClientError,
+    DeniedError,
+    OtherModelError,
+    OtherTokenizerError,
+    RefusedError,
+    UnavailableError,
+)
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import ANSWER_WITHIN_S, Listener
@@ -59,7 +66,7 @@ class Reply(Listener):
         seat_within_s: float,
         new: bool = False,
         wording: Wording | None = None,
-        learn: Callable[[OtherModelError], Awaitable[None]] | None = None,
+        learn: Callable[[OtherModelError], Awaitable[bool]] | None = None,
     ) -> None:
         self._phone = phone
         self._learn = learn
@@ -148,7 +155,8 @@ class Reply(Listener):
 
     async def _raise_if_failed(self) -> None:
         if isinstance(self._error, OtherModelError) and (learn := self._learn) is not None:
-            await learn(self._error)
+            if await learn(other := self._error):
+                self._error = OtherTokenizerError(f"{other}, with that model's tokenizer", other.wording, other.servers)
             self._learn = None
         if self._error is not None:
             raise self._error
@@ -328,9 +336,13 @@ class Client:
         self._reply = Reply(self._clock, self._phone, self._text, request, *how)
         return self._reply
 
-    async def _learn(self, other: OtherModelError) -> None:
+    async def _learn(self, other: OtherModelError) -> bool:
+        """Take that model's text, and say whether it has another tokenizer."""
+        last = self._text
         if other.wording.template != self._template and (text := await (await self._find_model(other)).text()):
             self.use_text(text)
+            return last is not None and text.tokenizer != last.tokenizer
+        return False
 
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""

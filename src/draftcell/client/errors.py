@@ -31,6 +31,10 @@ class OtherModelError(RequestError):
         self.servers = servers
 
 
+class OtherTokenizerError(OtherModelError, DeniedError):
+    """That model has another tokenizer too, so the app may ask again, or connect again to get its drafter."""
+
+
 class RefusedError(ClientError):
     """The cell has no seat now."""
 
