@@ -1,6 +1,6 @@
 # A cold standby took over from a deaf primary
 
-State: fixed
+State: open
 
 Found by: `chaos`, in seed 65000179 of the fleet `hub`
 
@@ -16,6 +16,8 @@ A primary tells a standby that it is cold only beside a warmer one that it hears
 
 The warning stands while a listed standby is unheard. The warm standby then has the cell in that seed, though by a handover, since the run shifts. No cost was measured.
 
+That was probably a wrong guess. A reviewer found that the seed passed without the change too. At 8debdd04 it fails again, with a resume 0.29 s late, which was not traced.
+
 ## The test
 
-`tests/sim/test_small_workers.py`.
+That seed in `tests/sim/test_small_workers.py` is expected to fail.
