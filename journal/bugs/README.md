@@ -9,37 +9,38 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A session outlasted its retention amid changes of model](overdue-in-a-change-of-model.md) | open | `chaos`, in seed 93000148 |
-| [An admitted reply with no tokens becomes unknown while its phone is asking](admitted-reply-unknown-after-a-long-doubt.md) | partly fixed | a tester of moves, once |
-| [A server that is gone keeps a cell in doubt, and stops its next recovery](doubt-of-a-server-that-is-gone.md) | partly fixed | a tester of the core |
-| [A reply that is converted from 0.4.0 can expire a second early](converted-reply-expires-early.md) | open | the model of saved state, in seed 8906. 62173ff9 fails it too. |
+| [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | open | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
+| [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | open | a tester of the clients |
+| [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
+| [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | partly fixed | the model of three cells, and a tester of the core |
+| [An idle seat renewed a finished reply](idle-seat-renews-a-finished-reply.md) | open | `chaos`, in seed 102000566 of `wavering` at 957b61d8 |
+| [A gateway gives the old weights' text if the new ones have the same name](new-weights-under-the-same-name.md) | open | a tester of the clients |
+| [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | partly fixed | a tester of the operator's tools |
+| [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
+| [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | open | a tester of the clients |
+| [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | open | a tester of the clients |
+| [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | open | a tester of the operator's tools |
+| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | open | the test suite, in the simulator |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
 | [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | partly fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | partly fixed | the check of the promises, and a tester of the known limits |
-| [A reply expired while its phone was asking for it](expired-while-asking.md) | partly fixed | testers of the core and of moves |
 | [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
-| [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | open | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |
 | [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | partly fixed | a tester of the promises |
-| [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | open | the simulator's random faults, seed 60003947 |
-| [A resume waits for as long as only the way up to the primary is cut](resume-that-is-not-heard.md) | partly fixed | the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too. |
 | [With a real model, a power cut takes 11 s](slow-start-of-a-real-model.md) | open | a tester of the operator's tools |
 | [An upgrade with 100,000 saved replies takes over 5 s](slow-upgrade-of-a-full-archive.md) | partly fixed | a tester of the operator's tools |
 | [Some rules of saved state had no test that could fail](tests-that-could-not-fail.md) | partly fixed | a review of the tests |
-| [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | partly fixed | a reader of the manual |
 | [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | partly fixed | the model of saved state, and `chaos` |
 | [Erasures, closed lines and etcd's history grew without a bound](what-only-grows.md) | partly fixed | the authors of [the set of erasures](../erasure-set.md) and of [lines](../lines-and-ranks.md) |
-| [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | partly fixed | `chaos`, seed 60006102 |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
-| [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | partly fixed | [random fleets](../even-prices.md#random-fleets) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
-| [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | open | the review of 0.3.0 |
-| [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | open | the review of 0.3.0 |
+| [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | partly fixed | the review of 0.3.0 |
+| [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | partly fixed | the review of 0.3.0 |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | partly fixed | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
 | [The first of the staff to reach a full cell must wait for a seat](first-of-the-staff-is-refused.md) | open | [simulating `overload-staff`](../staff.md) |
 | [Replies resume late after several neighbours lose power](late-resumes-after-a-district-loses-power.md) | partly fixed | [the metro of 40 stations](../metro.md) |
@@ -49,23 +50,62 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [After a power cut, replies resume late on verifiers with a cache](cold-caches-after-a-power-cut.md) | partly fixed | the review of 0.3.0 |
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
-| [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | partly fixed | the third tester of the operator's tools |
-| [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | partly fixed | the review of 0.3.0 |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
 | [Servers that lose much of their CPU make their cells late](starved-servers-in-a-metro.md) | partly fixed | [the metro of 270 stations](../metro.md#all-270-stations) |
-| [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | open | [the last check of the promises](../promise-checks.md) |
+| [Admitted phones were left with no share after a change of primary](admitted-phones-with-no-share.md) | partly fixed | [the last check of the promises](../promise-checks.md) |
+| [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
+| [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
+| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | partly fixed | a tester of the network |
+| [Any erasure deleted the files that a disk could not read](erasure-takes-unread-files.md) | partly fixed | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
+| [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | impossible | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
+| [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
+| [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |
+| [The live page ranked a cell that was away from home with any that had a note](away-cell-was-not-listed-first.md) | fixed | the full CI |
+| [Two commands reported a failure for a job that was done, or soon would be](commands-misreported-what-overtook-them.md) | fixed | a tester of the operator's tools |
+| [One dead pilot server shut its station to new clients](dead-pilot-server-denies-newcomers.md) | fixed | a tester of the clients |
+| [Servers deleted text by an edition that they knew to be outdated](deleted-by-an-outdated-edition.md) | fixed | a tester of the operator's tools |
+| [JavaScript ended a reply as denied in a long tunnel](denied-in-a-tunnel.md) | fixed | a tester of the clients |
+| [A Python download gave up in a short dropout](download-ends-in-a-dropout.md) | fixed | a tester of the clients |
+| [A drain took a cell's last verifier, and called that safe](drain-took-the-last-verifier.md) | fixed | a tester of the operator's tools |
+| [A new primary's first poll made its helpers drop the cell's texts](first-poll-drops-texts.md) | fixed | `chaos`, in seed 82000124 of the fleet `notices` |
+| [A forgotten server offered its copy only every 5 s](forgotten-copy-offered-too-seldom.md) | fixed | the test suite, after an unrelated change had shifted the simulator's timing |
+| [An overfull cell admitted newcomers between two reviews of its pool](full-pool-was-forgotten.md) | fixed | the full CI, after fd5fa9bf had shifted the run |
+| [A gateway refused prompts that its cell's new model could take](gateway-keeps-the-old-context.md) | fixed | a tester of the clients |
+| [A hub stayed half drained, and did not say so](half-drained-hub.md) | fixed | a tester of the operator's tools |
+| [JavaScript could cut a chat in the middle of an emoji](kept-cut-splits-a-character.md) | fixed | a tester of the clients |
+| [Waiting newcomers kept their cell from home, and themselves out](newcomers-prefixes-hold-a-move.md) | fixed | `chaos`, in seed 91000157 of the fleet `notices` |
+| [The gateway gave one model's reply under another's name](old-reply-under-the-new-name.md) | fixed | a tester of the clients |
+| [A wrong tokenizer was no longer a denial](other-tokenizer-was-no-longer-denied.md) | fixed | the full CI |
+| [A server with the outgoing model gave a tokenizer that its cell denied](outgoing-server-gives-a-denied-tokenizer.md) | fixed | a tester of the clients |
+| [A pause ended a rider's wait for a removed cell](pause-ended-the-wait-for-a-removed-cell.md) | fixed | `chaos`, in seed 101001219 of `first` at f6f69d26 |
+| [The playbook never switched a server that had missed an upgrade](playbook-left-a-server-on-the-old-release.md) | fixed | a tester of the operator's tools |
+| [`recover` gave up a running server that nobody had named](recover-gave-up-a-new-server.md) | fixed | a tester of the operator's tools |
+| [`restart` waited for ever for a server that was only drained](restart-waited-for-a-drained-server.md) | fixed | a tester of the operator's tools |
+| [Restored folders undid a change of model](restore-undid-a-change-of-model.md) | fixed | a tester of the operator's tools |
+| [A name could not be revoked while the store only partly failed](revocation-with-a-failing-store.md) | fixed | a tester of the operator's tools |
+| [JavaScript spelled a saved reply with another tokenizer](saved-reply-in-another-tokenizer.md) | fixed | a tester of the clients |
+| [JavaScript gave up a template that was still arriving](slow-template-given-up.md) | fixed | a tester of the clients |
+| [A hub's small cell got no token beside a busy one](small-worker-starves.md) | fixed | `chaos`, in seeds 60002026 and 101000490 of the fleet `hub` |
+| [`upgrade` said to restart a fleet that could not start as it was](upgrade-said-to-restart-too-soon.md) | fixed | a tester of the operator's tools |
+| [A session outlasted its retention amid changes of model](overdue-in-a-change-of-model.md) | fixed | `chaos`, in seed 93000148 |
+| [An admitted reply with no tokens becomes unknown while its phone is asking](admitted-reply-unknown-after-a-long-doubt.md) | fixed | a tester of moves, once |
+| [A server that is gone keeps a cell in doubt, and stops its next recovery](doubt-of-a-server-that-is-gone.md) | fixed | a tester of the core |
+| [A reply that is converted from 0.4.0 can expire a second early](converted-reply-expires-early.md) | fixed | the model of saved state, in seed 8906. 62173ff9 fails it too. |
+| [A reply expired while its phone was asking for it](expired-while-asking.md) | fixed | testers of the core and of moves |
+| [A resume waits for as long as only the way up to the primary is cut](resume-that-is-not-heard.md) | fixed | the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too. |
+| [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | fixed | `chaos`, seed 60006102 |
+| [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | fixed | [random fleets](../even-prices.md#random-fleets) |
+| [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | fixed | the third tester of the operator's tools |
+| [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | fixed | the review of 0.3.0 |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | merged | measuring what the fixes cost |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
-| [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
-| [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
-| [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | partly fixed | a tester of the network |
-| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | partly fixed | a tester of the core |
-| [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | partly fixed | a tester of the core |
+| [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | fixed | a tester of the core |
+| [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
 | [Long prompts that two cells kept refusing shut the cells of their heir](hopes-shut-an-heirs-workers.md) | fixed | a tester of the fixes to claims |
 | [A new `apply` locked the old release out of its settings](apply-before-the-upgrade.md) | fixed | a tester of the operator's tools |
 | [A crash between an upgrade's install and its restart ended every failover](crash-between-install-and-restart.md) | fixed | a tester of the operator's tools |
@@ -85,7 +125,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Running clients never reach a station again once their cell is removed](clients-keep-a-removed-cell.md) | fixed | a tester of the clients |
 | [A repeated request waits for a cell that is closed or down, long after its reply expired](old-request-waits-for-a-closed-cell.md) | fixed | a tester of moves |
 | [A returning home never heard of a rival edition's revocation](unheard-rival-edition.md) | fixed | a tester of access and the operator's tools |
-| [Any erasure deleted the files that a disk could not read](erasure-takes-unread-files.md) | fixed | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
 | [A change of model in a busy fleet passed the 2 s](late-waits-in-a-change-of-model.md) | fixed | judging the waits of a test that had counted only refusals, in the simulator |
 | [Servers that keep restarting keep a former candidate for too long](restarts-keep-a-former-candidate.md) | fixed | the simulator, once its folders had a list of candidates as real ones do |
 | [A plug-in's slow tokenizer stalled the server](slow-count-stalls-the-loop.md) | fixed | the tester of the clients |

@@ -70,3 +70,8 @@ The last five tests in `tests/sim/test_shares_kept.py` show it.
 A rider who moves in while the shaper cannot be reached gets tokens, but no share until it can. No message can give one, and holding the reply back would break its 5 s as well. A test in `tests/sim/test_what_fixes_left.py` is expected to fail.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.
+
+## What its tester found
+
+With a shaper that answers in 1.5 s, a rider who moved in had no share for 1.9 s. A resume waits only 1 s for the shaper, and 3 s is left to try.
+Once, a shaper that took 3 s failed each primary but passed the standbys' probes, so three cells made 13 handovers in a minute. Nobody was late.
