@@ -445,3 +445,10 @@ These eleven are partly fixed again, and each file says what is left to try. Onl
 
 5efd410b, 650b4685 and 4c2525d7 are as strict, by reading. 46f779e2 is stricter: its test had passed with no tokens at all, and that history is now an expected failure.
 8debdd04 keeps its limit of 0.8 s, but marks a test that used to pass as [expected to fail](bugs/one-verifier-ends-a-recovery-early.md). That records a regression, and does not mend it.
+
+b69f35b7 and 0eac9f15 replace the test of a change of address, with the same seed, load and faults. By reading, they are not quite as strict.
+They newly catch a phone that never returns, a mean wait of 0.6 s, and a later gap of 0.9 s. But the gap that spans a change was held to 1 s, and may now reach 1.8 s, as two waits of 0.9 s.
+The replacement is sound for what the test's name claims, since a wait before a change says nothing of how soon a phone is back.
+
+d74c0086 keeps its seed and its check, but marks another test that used to pass as [expected to fail](bugs/deaf-primary-misleads-the-election.md). The bug is reopened and listed, and is neither traced nor mended.
+The mark accepts any failure that the seed reports, so it would hide a wrong text there as well as the late resume.
