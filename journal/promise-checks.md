@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been sixteen checks, and [the sixteenth](#the-fifteenth-and-sixteenth-checks) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been eighteen checks, and [the eighteenth](#the-eighteenth-check) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,66 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+
+## The eighteenth check
+
+It ran 15 storms on four or five servers with 30 to 120 phones, two fleets at a time on five cores. Other work shared those in the first minute, and the load ran 0.73 s late at worst. Fixes were still landing, so the runs span four versions of the source.
+Its checker flagged all eleven faults that were planted in a record. Riders on the Python client got another 289,596 tokens through 803 moves, and none was wrong.
+
+| Commit | Faults | Folders wiped, rolled back or damaged | Tokens | Resumes after a move | Erasures |
+| --- | --- | --- | --- | --- | --- |
+| 13fadecd | 57 | 16 | 665,202 | 4,351 | 87 |
+| 75140635 | 24 | 6 | 402,074 | 2,225 | 34 |
+| 5f6165e1 | 25 | 6 | 200,689 | 2,166 | 34 |
+| d74c0086, and 0afde829 with the same source | 31 | 15 | 312,436 | 2,265 | 47 |
+
+| Promise | At all four, unless one is named |
+| --- | --- |
+| Exact, Saved and Once, also through moves, on hubs and with site disks; one primary in an epoch | Held |
+| Erasure and expiry; only its own phone reads a reply; no text in logs, metrics or the store | Held |
+| Revocation | Held at 75140635 and d74c0086 |
+| Resume within 5 s of a failover | Held |
+| The same with caches, when a standby is lost too | Held up to 5f6165e1, in 2.2 s at most. Not timed after it. |
+| The 2 s through drains, SIGTERM, a standby's loss, and a slow, paused or cut-off shaper | Held |
+| The 2 s in overload | Held at d74c0086 |
+| A site serves on through a backhaul cut | Held at 13fadecd, 5f6165e1 and 0afde829 |
+| Resume within 5 s of a move | **Broke** [across a backhaul cut](bugs/move-to-a-cell-that-is-cut-off.md), with waits of up to 18 s. Held otherwise. |
+| Resume within 5 s of a power cut | **Broke** [on hubs](bugs/late-resumes-after-a-district-loses-power.md) by up to 1.4 s, and with a plug-in by up to 5.2 s. Held otherwise. |
+| A cell recovers within 5 s with one candidate away | At 5f6165e1 it held with the stand-in, and **broke** by 1 s on hubs with a plug-in |
+| Shares never pass the capacity; a newcomer is admitted only with a share | Held |
+| Every admitted phone has a share | **Broke** 156 times, for up to 13 s, and only [while the shaper was slow, paused or cut off](bugs/admitted-phones-with-no-share.md) |
+| A notice is read back as published | Held |
+| A notice can be used until it expires | **Broke** once, at 5f6165e1: [`unknown_notice`](bugs/replaced-notice-expired-early.md) while its cell was cut off |
+| An admitted reply is never refused; batch sizes; exit codes; a cell mends itself | Held. One return home took 39 s and missed the check's limit, at 75140635. That was not traced. |
+| All others, among them upgrades, changes of model, real models, syncs, clock jumps, 1,000 phones, starved servers, the enforcer, staff, the identity provider, JavaScript and the gateway | Not checked |
+
+A shaper may take 2.5 s to answer. With one that took 1.5 s, a rider who moved in got about 60 tokens before her share, since a resume waits only a second for it. That showed twice in two tries at 13fadecd, and not with a prompt shaper.
+One that takes 3 s is too slow for a primary, but passes a standby's probe. So three cells changed primary 13 times in a minute, at 13fadecd and again at 0afde829. No token was late, and at 2 s no cell moved.
+
+Four kinds of flag were put down to the checker. Eleven acks began past the position asked for; the one that was traced followed a second `Admit`, after an ack with all of the text. The checker now allows that, and all eleven pass.
+An erasure's error came under a handed ticket. Two of 18,148 newcomers had no share: one was being erased, and the other already had a saved token, so it was resuming. A SIGTERM took 41 s while no phone could reach a successor, as the manual allows.
+
+## The seventeenth check
+
+It ran 14 storms at f6f69d26, with 99 faults, 19,183 requests, 1,496,387 tokens, 10,645 resumes after a move and 157 erasures. Its checker caught all ten faults that were planted in a record.
+Of 203 promises, 59 held, some checked only in part, 4 broke and **140 were not checked**. Two to five fleets shared six cores, so its late times are weak evidence. Its power cuts kept unsynced writes, and it used no shipped client.
+
+| Promise | At f6f69d26 |
+| --- | --- |
+| Exact, Saved and Once, also through moves, doubts, spoilt disks and a restored store; one primary in an epoch | Held |
+| Erasure, expiry and revocation; only its own phone reads a reply; no text in logs, metrics or the store | Held |
+| Resume within 5 s of a failover, also on hubs; a site serves on through a backhaul cut | Held |
+| The 2 s, with no fault, in planned moves and through other servers' faults | Held, but for ten waits that were up to 0.9 s late while five fleets ran |
+| Resume within 5 s of a move | **Broke** [across a backhaul cut](bugs/move-to-a-cell-that-is-cut-off.md), with waits of up to 21.7 s |
+| Resume within 5 s of a power cut | **Broke** by up to 1.7 s with two fleets running, and 11 s with more. The cause was not isolated. |
+| Shares never pass the capacity | Held |
+| Every admitted phone has a share | **Broke** twice in 37,363 admissions, for up to 0.48 s, while five fleets ran. It did not repeat. |
+| A notice is read back as published | Held |
+| A notice can be used until it expires | **Broke**: [`unknown_notice`](bugs/replaced-notice-expired-early.md) while its cell was cut off. It also came once with only the link between two primaries cut, and twice when short of CPU. |
+| Upgrades from 0.5.0 and changes of model lose nothing | Held, three of each. Waits in an upgrade were 0.4 s over with two fleets running, and 5 to 17 s with more. The one change of model that was timed kept the 2 s. |
+| An admitted reply is never refused; batch sizes; exit codes; SIGTERM; a cell mends itself | Held |
+| A cell recovers within 5 s with one candidate away | No verdict: in time once, and late once on crowded cores |
+| All others, among them the time to resume when two servers are lost, syncs, clock jumps, the forecast, the enforcer, staff, the identity provider, the shipped clients and the gateway | Not checked |
 
 ## The fifteenth and sixteenth checks
 
