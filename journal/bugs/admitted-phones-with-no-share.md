@@ -74,4 +74,4 @@ One traced phone had an unfinished reply, and why that one was left out was neve
 ## What its tester found
 
 With a shaper that answers in 1.5 s, a rider who moved in had no share for 1.9 s. A resume waits only 1 s for the shaper, and 3 s is left to try.
-Once, a shaper that took 3 s failed each primary but passed the standbys' probes, so three cells made 13 handovers in a minute. Nobody was late.
+In two runs of two, a shaper that took 3 s failed each primary but passed the standbys' probes, so three cells made 13 handovers in a minute. Nobody was late.

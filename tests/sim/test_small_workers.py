@@ -3,8 +3,9 @@
 import pytest
 
 from draftcell.lab.sim.chaos import run_seed
+from draftcell.lab.sim.world import LateError
 
-STILL_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="deaf-primary-misleads-the-election.md")
+STILL_LATE = pytest.mark.xfail(strict=True, raises=LateError, reason="deaf-primary-misleads-the-election.md")
 SEEDS = {
     "a quiet cell's long prompt starts beside a busy one": (101000490, "hub"),
     "and with one slot, the busy one keeps its times": (60002026, "hub"),
@@ -16,4 +17,7 @@ SEEDS = {
 
 @pytest.mark.parametrize(("seed", "fleet"), SEEDS.values(), ids=SEEDS)
 def test_the_fleet_keeps_its_promises(seed, fleet):
-    assert not run_seed(seed, only=fleet).failures
+    failures = run_seed(seed, only=fleet).failures
+    assert all(each.kind == "late" for each in failures), failures
+    if failures:
+        raise LateError(failures[0].what)
