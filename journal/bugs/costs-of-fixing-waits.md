@@ -74,3 +74,19 @@ At 31d00d6, by `benchmarks/goodput.py`, two scenarios at a time on 16 cores each
 | Seconds that the virtual cores waited for their host, in all | 336, 186, 11 | 180, 68, 158 |
 
 The last two scenarios [were short of CPU or late for another reason](large-fleets-on-few-cores.md), so their figures are a poor measure of the fixes.
+
+## Before 0.6.0
+
+0.5.0 and c25d76fb ran on a machine of 32 cores, with seeds 7301 to 7303, and several scenarios side by side on their own cores. Only `bench`'s own checker judged them, as the separate audit was given another seed by mistake.
+
+| Scenario | 0.5.0 | c25d76fb |
+| --- | --- | --- |
+| `hub-lost`, 20 cores: goodput | 36,552; 40,396; 44,272 | 24,583; 23,975; 24,819 |
+| Its refusals | 14,836; 553; 632 | 22,343; 41,402; 70,745 |
+| Its violations of fairness | 0; 0; 0 | **295; 216; 310** |
+| `cut-off-station`, 6 cores: goodput | 11,319; 12,062; 12,706 | 10,704; 10,434; 9,936 |
+| `live-notices`: goodput | 3,630; 3,610; 3,648 | 3,632; 3,599; 3,622 |
+
+In `hub-lost`, 0.5.0 kept every promise, and c25d76fb's waits reached 3.4 s. In `cut-off-station`, one run of each broke the 2 s (2.44 s). Every run of `live-notices` kept its promises.
+The host withheld 172, 100 and 26 core-seconds in 0.5.0's runs of about 455 s, and 216, 306 and 494 in the others, of about 408 s.
+[The page on performance](../../docs/performance.md#060-beside-050) has these runs' `district-power-cut`, `strong-station` and `uneven-line`, and later runs of the three above.

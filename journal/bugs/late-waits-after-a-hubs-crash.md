@@ -45,6 +45,15 @@ Those heirs slow down just as the crowd joins, and the limit took seconds to fad
 At 60 µs it still seats 29, all within half a second, and riders resume after 6.8 s. A cell of 16 is in time there, and one of 23 is not. Reviewing the limit every 0.1 s gave 26, and was not kept.
 No admission can help if the heirs slow down [after the crowd has joined](starved-servers-in-a-metro.md#why-no-fix-is-possible).
 
+## `hub-lost` on 20 cores
+
+At 650b4685, `hub-lost` still broke promises in [all three real runs](../../docs/performance.md#060-beside-050), with half of 0.5.0's goodput. Each had waits over 2 s and, by the audit, cells that were dark to new riders. In the second, a cell was dark for 18.7 s. The third also broke the 5 s, and its longest wait was 9.43 s.
+0.5.0 broke only the 2 s, in two of its three runs.
+
+The host withheld 0.3%, 6% and 10% of the machine's CPU in 650b4685's runs, so it does not explain the first.
+Those runs had 4, 8 and 7 handovers, where 0.5.0 had four each time, all of them returns home. The logs blame a process short of CPU for one, two and one. In the third they also blame late standbys for one, and a stalling process for one. No reason was collected for four of the second run's.
+These runs do not show the cause. They came before 5f6165e1, which keeps an overfull cell shut for 2 s after its pool was last seen full.
+
 ## The tests
 
 `test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` and `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` in `tests/sim/test_hub.py`.
