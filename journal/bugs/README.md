@@ -9,6 +9,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | open | a tester of the operator's tools |
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | open | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | open | a tester of the clients |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |

@@ -16,13 +16,15 @@ These failed at d6230576, or in the sweep of 957b61d8. The seeds of the later ta
 | 101001146 `models` | Not home in 30 s | The home was still draining, while replies of the old model ran. |
 | 101000691 `second`, 60004939 `notices` | The same | The first took 31 s, after a slow spell of its home's verifier. Not traced further. |
 | 102000558 `models`, 102000566 `wavering`, 102000727 `third` | Text was overdue | [The first](overdue-in-a-change-of-model.md#a-later-alarm) and [the second](idle-seat-renews-a-finished-reply.md) are partly traced. All three pass now, perhaps only because their runs have shifted. |
+| 103000159 `first` at d74c0086 | An admission that listed servers had not synced | The watch went by epoch 1008, which only an isolated disk seems to have known. The cell had been recovered as 1006, in doubt of that server. It may be a false alarm, but that was not shown. |
+| 103000058 `models` at d74c0086 | Not home in 30 s | Not traced |
 | 65000179 `hub` at 8debdd04 | A resume 0.29 s late | [Not traced](deaf-primary-misleads-the-election.md) |
 | 102000132 `notices` | A cell had 15 of its 16 notices | Not traced |
 | 73100042 `notices` | A wait of 2.47 s | Not traced. It was the only failure among 29 fresh hubs with caches at 0418e546. |
 
 Mended since the tables below are [60002026 and 101000490](small-worker-starves.md), [82000124](first-poll-drops-texts.md) and [91000157](newcomers-prefixes-hold-a-move.md).
 
-Of 1,564 fresh seeds from 101000000 at f6f69d26, 10 failed, 3 of them about text. Of 804 from 102000000 at 957b61d8, 6 failed, 4 about text. A seed took about 35 s of one core, so 5,000 need about 50 core-hours.
+Of 1,564 fresh seeds from 101000000 at f6f69d26, 10 failed, 3 of them about text. Of 804 from 102000000 at 957b61d8, 6 failed, 4 about text. Of 286 from 103000000 at d74c0086, 2 failed. A seed took about 35 s of one core, so 5,000 need about 50 core-hours.
 
 ## Left open by 0.5.0
 
