@@ -64,3 +64,10 @@ def test_a_text_that_is_loaded_twice_keeps_its_checksum(monkeypatch):
     engine = SimpleNamespace(text=Formed("[INST] %s"))
     monkeypatch.setattr(find, "find_engine", lambda name: engine)
     assert [load_text("plugin:formed").template_sum for _ in range(2)] == [sum_of(Formed("[INST] %s"))] * 2
+
+
+@pytest.mark.parametrize(
+    "amounts", [("1000", "5000"), ("2048", "16384"), ("2-3", "40-50"), ("15 to 20", "2 to 3"), ("3.1", "3.2")]
+)
+def test_an_amount_is_no_date(amounts):
+    assert len({sum_of(Formed(f"It is 9 May 2027. Use {each} words: %s")) for each in amounts}) == 2
