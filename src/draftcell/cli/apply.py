@@ -163,7 +163,8 @@ def _edit(
     working = {name for name, answer in answers.items() if not isinstance(answer, AbsentError)}
     working -= {name for name, status in answering(answers).items() if status.drained}
     for before in last:
-        if before.id not in ("", file.base, *over) and before.settings != file.shared:
+        edited = before.id in ("", file.base, *over) or file.base in before.same_as
+        if not edited and before.settings != file.shared:
             what = f"edition {before.id}, applied {before.made}" if before.made else f"edition {before.id}"
             advice = "Take in what `draftcell settings` prints" if before.made else "Use the secret that opens it"
             refusals.append(f"this is not an edit of {what}. {advice}, or replace it with --over {before.id}")

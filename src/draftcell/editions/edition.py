@@ -30,6 +30,7 @@ class Edition(Struct, frozen=True):
     made: str = ""  # by whom, and when
     # Servers that a change of model passed over, each with the number of the edition whose model it must have.
     overdue_at: dict[str, int] = {}
+    same_as: tuple[str, ...] = ()  # those of its past since which the settings have not changed
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)
@@ -40,7 +41,8 @@ def next_edition(settings: dict[str, Any], earlier: Sequence[Edition], overdue: 
     number = max(map(edition_number, past), default=0) + 1
     overdue_at = dict(sorted(pair for each in earlier for pair in each.overdue_at.items()))
     overdue_at |= dict.fromkeys(overdue, number)
-    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom(), overdue_at)
+    same = (name for each in earlier if each.settings == settings for name in (*each.same_as, each.id) if name)
+    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom(), overdue_at, tuple(same))
 
 
 def by_whom() -> str:
