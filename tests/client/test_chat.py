@@ -146,7 +146,6 @@ async def test_a_pipe_gets_only_final_text_even_if_colour_is_forced(monkeypatch,
     assert capsys.readouterr().out == b"".join(map(Words().piece, [500, 600, 700])).decode() + "\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chat-keeps-an-old-context.md")
 @in_loop
 async def test_history_that_fits_a_new_models_longer_context_is_kept():
     async with StubCell([]) as cell, Client(cell.urls, "ada") as client:

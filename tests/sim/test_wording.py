@@ -73,7 +73,6 @@ def test_a_phone_whose_tokenizer_is_no_longer_given_is_told_which_model_is(monke
     assert probe.wait_for(wire.Error).wording.template == OLD
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new-weights-under-the-same-name.md")
 def test_new_weights_under_the_same_name_have_another_wording():
     """The wording is all that keeps two models' replies apart at a gateway."""
     sim = started()
@@ -81,6 +80,17 @@ def test_new_weights_under_the_same_name_have_another_wording():
     switching.switch(sim, new(sim))
     now = sim.primary(0).node.lender.engine
     assert (now.identity == old.identity, now.wording == old.wording) == (False, False)
+
+
+def test_only_an_ask_that_names_its_engine_passes_over_a_saved_reply_of_the_old_one():
+    sim = started()
+    old, first = sim.primary(0).node.lender.engine.wording, Probe(sim)
+    first.send(wire.Ask(1, SHORT, wording=old))
+    first.finish()
+    switching.switch(sim, new(sim))
+    for wording, kind in (old, wire.OtherModel), (old.of_any_engine(), wire.Admit):
+        (again := Probe(sim)).send(wire.Ask(2, SHORT, wording=wording))
+        assert isinstance(again.wait_for(wire.Admit | wire.Error), kind)
 
 
 OWN_CONTEXT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="primary-vets-with-its-own-model.md")

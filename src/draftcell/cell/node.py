@@ -170,7 +170,7 @@ class Node:
         pilot = self._piloted and resources.model != replace(fleet, pilot=None).model_of(name)
         outdated = resources.model != fleet.model_of(name)
         facts = resources.prefill.engine, verifier.obeys, verifier.context_tokens
-        wording = wording_of(resources.model.name, verifier.text, resources.model.context_tokens)
+        wording = wording_of(resources.model.name, verifier.text, resources.model.context_tokens, facts[0])
         self.lender.engine = Engine(*facts, pilot, outdated, wording)
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:

@@ -65,9 +65,8 @@ def chat(
 
     async def take_turn(stations: Stations, line: str) -> None:
         while True:
-            conversation.text, wording = stations.model.text, stations.model.wording
-            client.use_text(conversation.text)
-            turn = Turn(client, conversation.text, notes, seed, temperature, wording)
+            client.use_text((model := stations.model).text)
+            turn = Turn(client, model.text, notes, seed, temperature, model.wording)
             try:
                 return await turn.take(conversation, line)
             except OtherModelError as other:
@@ -107,6 +106,13 @@ class Conversation:
         self._opening = [ChatMessage("system", system)] if system else []
         self._turns: list[ChatMessage] = []
         self._context_tokens = math.inf  # until a reply has filled it
+        self._wording: Wording | None = None
+
+    def go_on_with(self, text: Text, wording: Wording | None) -> None:
+        """Another model may have another context."""
+        if wording != self._wording:
+            self._context_tokens = math.inf
+        self.text, self._wording = text, wording
 
     async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str, int], Awaitable[Said]]) -> bool:
         """The oldest exchanges go until the prompt and its reply fit. False if even the question left too little room.
@@ -177,6 +183,7 @@ class Turn:
         self._servers: list[str] = []
 
     async def take(self, conversation: Conversation, line: str) -> None:
+        conversation.go_on_with(self._text, self._wording)
         with self._stack:
             had_room = await conversation.take_turn(line, self._answer)
         self._client.leave()  # the loop is about to stop, and the seat would be held while the user reads

@@ -166,7 +166,7 @@ class Phones:
             for model in filter(None, (fleet.model, fleet.pilot.model if fleet.pilot else None) if fleet else ()):
                 if wording_of(model.name, None).fits(wording):
                     text = for_many_users(model.name, None)
-                    if wording_of(model.name, text, wording.context_tokens) == wording:
+                    if wording_of(model.name, text, wording.context_tokens) == wording.of_any_engine():
                         most = None if model.name == STAND_IN else wording.context_tokens
                         return Model(model.name, text, most, wording)
         return None

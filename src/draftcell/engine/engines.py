@@ -17,6 +17,7 @@ from draftcell.pool.forecast import ROUND_S
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.phone import OTHER_MODEL, OtherModel
+from draftcell.protocol.wording import Wording
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 from draftcell.sessions.table import Table
 
@@ -76,6 +77,13 @@ class Engines:
 
     def choose(self, tokenizer: int) -> Engine | None:
         return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
+
+    def replacing(self, wording: Wording | None, tokenizer: int) -> Engine | None:
+        """What the cell gives in place of the engine that a wording names."""
+        if wording is None or not wording.engine or not self.given:
+            return None
+        engine = self.choose(tokenizer) or self.given[0]
+        return None if engine.wording.fits(wording) else engine
 
     def describe(self, engine: Engine, ticket: int) -> OtherModel:
         """For a phone whose request was written for another."""

@@ -9,7 +9,7 @@ from draftcell.client import DeniedError, OtherModelError
 from draftcell.models.text import Text
 from draftcell.protocol.wording import Wording, checksum
 
-NO_MODEL = Wording(name=checksum(""))
+NO_MODEL = Wording(name=checksum(""), engine=checksum(""))
 
 
 class Model(NamedTuple):
@@ -32,6 +32,7 @@ class Stations:
     load: Callable[[OtherModelError], Awaitable[Model]] | None = None
     known: dict[Wording, Model] = field(default_factory=dict)  # all that a cell has given, and may give again
     unreadable: int | None = None  # the cell, if it last gave a model that cannot be loaded here
+    _told: set[Wording] = field(default_factory=set)  # by a cell, which alone knows a model's engine
     _loading: dict[Wording, asyncio.Future[Model]] = field(default_factory=dict)
 
     @property
@@ -47,15 +48,16 @@ class Stations:
             self.cell = new
 
     def wording_of(self, model: Model) -> Wording:
-        """To ask with. A model that is known only by its template fits none, so that the cell says which it is."""
-        return NO_MODEL if self.load and not model.wording.name else model.wording
+        """To ask with. A model that no cell has named yet fits none, so that the cell says which it is."""
+        return NO_MODEL if self.load and model.wording not in self._told else model.wording
 
     async def follow(self, other: OtherModelError) -> Model:
         """Take the model that the cell now gives. Requests share one load, which outlasts a caller who hangs up."""
         wording, cell = other.wording, self.cell
         self.known.setdefault(self.model.wording, self.model)
-        if wording.template == self.model.wording.template and not any(each.name for each in self.known):
-            self.known[wording] = self.model._replace(wording=wording)
+        self._told.add(wording)
+        if self._reads_as_ours(wording):
+            self.known.setdefault(wording, self.model._replace(wording=wording))
         if wording not in self.known:
             if self.load is None:
                 raise other
@@ -68,3 +70,10 @@ class Stations:
                 raise
         self.models[cell], self.unreadable = self.known[wording], None
         return self.known[wording]
+
+    def _reads_as_ours(self, wording: Wording) -> bool:
+        """A model that is known only by its template is taken for the first that a cell names."""
+        ours = self.model.wording
+        if ours.name:
+            return ours.of_any_engine().fits(wording)
+        return wording.template == ours.template and not any(each.name for each in self.known)

@@ -15,5 +15,5 @@ def shown_name(name: str) -> str:
     return PurePath(name).name if name.startswith(("/", ".")) else name
 
 
-def wording_of(name: str, text: Text | None, context_tokens: int = 0) -> Wording:
-    return Wording(template_sum(text), checksum(shown_name(name)), context_tokens)
+def wording_of(name: str, text: Text | None, context_tokens: int = 0, engine: int = 0) -> Wording:
+    return Wording(template_sum(text), checksum(shown_name(name)), context_tokens, engine and checksum(str(engine)))

@@ -4,7 +4,7 @@ import zlib
 from typing import Annotated
 
 from msgspec import Meta, Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 Checksum = Annotated[int, Meta(ge=0, lt=2**31)]
 
@@ -19,7 +19,11 @@ class Wording(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     template: Checksum = 0
     name: Checksum = 0
     context_tokens: Annotated[int, Meta(ge=0, lt=2**31)] = 0
+    engine: Checksum = 0  # of its identity. An ask that has this wants no saved reply once the cell gives another.
 
     def fits(self, other: "Wording | None") -> bool:
         pairs = () if other is None else zip(astuple(self), astuple(other), strict=True)
         return all(ours == theirs or not (ours and theirs) for ours, theirs in pairs)
+
+    def of_any_engine(self) -> "Wording":
+        return replace(self, engine=0)

@@ -466,6 +466,9 @@ class SessionManager:
             self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float, fetched: tuple[bytes, ...] = ()) -> None:
+        if engine := self._engines.replacing(ask.wording, connection.tokenizer):
+            self._send(connection, self._engines.describe(engine, ask.ticket))
+            return
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
