@@ -11,6 +11,7 @@ from gateway.test_as_asked import Foreign
 from gateway.test_gateway import CHAT, serving
 from gateway.test_sharing import gateway
 from model_tools import need_models, save_tiny_model
+from ops.test_outgoing_model import NEW, apply
 from real_fleet import real_fleet, until
 
 from draftcell.client import Client, DeniedError, OtherModelError, Request
@@ -131,17 +132,17 @@ def test_clients_follow_a_pilot_with_another_tokenizer_as_it_loses_a_server_and_
         assert until(lambda: text_by(pilot, running), 300) == pilots
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeat-hides-a-change-of-model.md")
-@in_loop
-async def test_a_gateway_follows_a_change_of_model_although_its_next_request_is_a_repeat():
-    class Saving(Giving):
-        """As a true cell does, it gives a saved reply whatever the wording."""
+@pytest.mark.cluster
+def test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their_text(tmp_path):
+    def text_at(url):
+        with openai.OpenAI(base_url=url, api_key="unused", max_retries=10) as sdk:
+            return sdk.completions.create(model="any", prompt="Trains?", max_tokens=9, seed=42).choices[0].text
 
-        def __bool__(self):
-            *saved, asked = (session_id("phone 0", request) for request in self.cell.requests)
-            return asked not in saved and super().__bool__()
-
-    async with serving(stations=followed(Words())) as (cell, sdk):
-        for name, label in (2, "old"), (3, "new"):
-            cell.answer = Saving(cell, Wording(2, name, 100))
-            assert (await sdk.chat.completions.create(**ANY, seed=42)).model == label
+    with real_fleet(tmp_path) as fleet:
+        with gateway(fleet) as running:
+            old = text_at(running)
+            apply(fleet, model=NEW)
+            assert fleet.run("switch-model", within_s=240).returncode == 0
+            repeated = text_at(running)
+        with gateway(fleet) as fresh:
+            assert text_at(fresh) == repeated != old
