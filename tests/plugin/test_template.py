@@ -71,3 +71,18 @@ def test_a_text_that_is_loaded_twice_keeps_its_checksum(monkeypatch):
 )
 def test_an_amount_is_no_date(amounts):
     assert len({sum_of(Formed(f"It is 9 May 2027. Use {each} words: %s")) for each in amounts}) == 2
+
+
+class Slotted:
+    __slots__ = ("form",)
+    tokenizer, stop_strings, chat_prompt = 1, (), Formed.chat_prompt
+
+
+@pytest.mark.parametrize("text", [Slotted(), Formed("")], ids=["with slots", "shared"])
+def test_each_load_of_a_text_has_the_sum_that_a_server_would_give_it(monkeypatch, text):
+    engine = SimpleNamespace(text=text)
+    monkeypatch.setattr(find, "find_engine", lambda name: engine)
+    for text.form in "[INST] %s", "<|user|> %s":
+        servers = Formed(text.form)
+        servers.tokenizer = text.tokenizer
+        assert load_text("plugin:formed").template_sum == sum_of(servers)

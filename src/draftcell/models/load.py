@@ -10,7 +10,7 @@ from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Event
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
@@ -75,11 +75,9 @@ def load_text(name: str) -> Text:
         return Words()
     if name.startswith(PLUGIN):
         from draftcell.models.plugin.find import find_engine
-        from draftcell.models.plugin.template import stamp
+        from draftcell.models.plugin.template import Summed
 
-        text = find_engine(name).text
-        stamp(text)
-        return text
+        return cast("Text", Summed(find_engine(name).text))
     with _loading(name, weights=False):
         from draftcell.models.real.files import ModelFiles
         from draftcell.models.real.tokenizer import RealText

@@ -23,14 +23,19 @@ AMOUNT = re.compile(r"\s*(\d{4,5}|\d+\s*([-\u2013.,]|to|or)\s*\d+)")
 DATED = re.compile(r"\b(20[23]\d|\d\d\.\d\d|(0\d|1[012])-[0-3]\d|[0-3]\d-(0\d|1[012]))\b")
 
 
-def stamp(text: Text) -> None:
-    """Give it its sum. A plug-in may hand out the same object again, and that sum is then no declaration of its own."""
-    getattr(text, "__dict__", {}).update(template_sum=sum_of(text), _stamped=True)
+class Summed:
+    """A plug-in's text with its sum. The text is left alone, since engines may share it, and it may have slots."""
+
+    _text: object = None
+
+    def __init__(self, text: Text) -> None:
+        self._text, self.template_sum = text, sum_of(text)
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._text, name)
 
 
 def sum_of(text: Text) -> int:
-    if getattr(text, "_stamped", False):
-        return template_sum(text)
     if hasattr(text, "template_sum"):
         return checksum(repr([text.tokenizer, template_sum(text)]))
     return checksum(repr([text.tokenizer, sorted(text.stop_strings), *(_written(text, *chat) for chat in CHATS)]))
