@@ -60,8 +60,13 @@ def apply(
 
 
 async def apply_file(
-    path: Path, check: bool = False, deleting: Collection[str] = (), over: Collection[str] = ()
+    path: Path,
+    check: bool = False,
+    deleting: Collection[str] = (),
+    over: Collection[str] = (),
+    without: Collection[str] = (),
 ) -> int:
+    """The servers in `without` need not take the edition."""
     file = FleetFile(path)
     check_addresses(fleet := file.fleet(Edition(file.shared)))
     async with opened_for_command(file.own.records) as store, AdminClient(fleet) as admin:
@@ -110,7 +115,7 @@ async def apply_file(
         taken = {name for name, status in answering(answers).items() if status.edition == edition.id}
         if only_names and (behind := [servers[name] for name in alive(answers) if name not in taken]):
             answers = {**answers, **await _give(fleet, behind, edition)}  # they may not reach the store
-    return _report(fleet, edition, answers)
+    return _report(fleet, edition, answers, without)
 
 
 async def _give(fleet: Fleet, servers: list[ServerSettings], edition: Edition) -> Answers:
@@ -216,7 +221,7 @@ async def _try_out(admin: AdminClient, servers: list[ServerSettings], edition: E
         print(f"{key} changes at the next `draftcell restart` of {some(sorted(names))}")
 
 
-def _report(fleet: Fleet, edition: Edition, answers: Answers) -> int:
+def _report(fleet: Fleet, edition: Edition, answers: Answers, without: Collection[str]) -> int:
     up, absent = answering(answers), [name for name, answer in answers.items() if isinstance(answer, AbsentError)]
     behind = {name: str(answer) for name, answer in answers.items() if name not in (*up, *absent)}
     for name, status in up.items():
@@ -230,7 +235,7 @@ def _report(fleet: Fleet, edition: Edition, answers: Answers) -> int:
     lines = [f"no answer from {some(absent)}; each takes it when it starts or returns"] * bool(absent)
     for line in (*lines, *_by_cause(behind)):
         print(line, file=sys.stderr)
-    return 1 if behind else ONLY_ABSENT if absent else 0
+    return 1 if behind.keys() - without else ONLY_ABSENT if absent else 0
 
 
 def _by_cause(causes: dict[str, str]) -> list[str]:

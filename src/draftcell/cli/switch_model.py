@@ -41,7 +41,7 @@ def switch_model(
     timeout_s
         How long a group has to load its model and be whole again, once it has drained.
     """
-    if (code := asyncio.run(apply_file(fleet, over=over or ()))) not in (0, ONLY_ABSENT):
+    if (code := asyncio.run(apply_file(fleet, over=over or (), without=without or ()))) not in (0, ONLY_ABSENT):
         sys.exit(code)
     settings = current_fleet(fleet)
     excused = [named_server(settings, name).name for name in without or ()]
