@@ -1,6 +1,6 @@
 # `draftcell chat` drops history that fits a new model's longer context
 
-State: open
+State: fixed
 
 Found by: a tester of the clients, at ab1be14a
 
@@ -12,10 +12,14 @@ In one run on real servers, a chat filled a context of 256 tokens, and `switch-m
 
 `Conversation` in `cli/chat.py` learns the context from a reply that fills it, and keeps that figure through a change of model.
 
-## A fix to try
+## The fix
 
-Have `Turn.take` pass its wording on, and forget the figure when that changes. It should cost one more request for the first reply that fills the new context. Nothing was tried.
+Each turn passes its wording on, and the conversation forgets the figure when that changes.
+
+## What it cost
+
+One more request for the first reply that fills the new context.
 
 ## The test
 
-`test_history_that_fits_a_new_models_longer_context_is_kept` in `tests/client/test_chat.py` is expected to fail.
+`test_history_that_fits_a_new_models_longer_context_is_kept` in `tests/client/test_chat.py`.

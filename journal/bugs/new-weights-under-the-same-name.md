@@ -1,6 +1,6 @@
 # A gateway gives the old weights' text if the new ones have the same name
 
-State: open
+State: fixed
 
 Found by: a tester of the clients, at ab1be14a
 
@@ -12,12 +12,14 @@ On real servers, `switch-model` went from the folder `v1/model` to `v2/model`. A
 
 The gateway [keeps models' replies apart](old-reply-under-the-new-name.md) by their `Wording`. That has the template, the context and the name that phones are shown, which is a folder's last part. It lacks the engine's identity.
 
-## A fix to try
+## The fix
 
-Add a checksum of `Engine.identity` to `Wording`, with 0 for unknown. A gateway that reads the fleet file cannot know it, so it must ask its cell first, at the cost of a round trip. It also needs the fix for [repeats](repeat-hides-a-change-of-model.md). Nothing was tried.
+A wording now has a checksum of the engine's identity. Only a cell knows that, so a gateway's first request names no model, and the cell answers with its own.
 
-Until then, give new weights a new name.
+## What it cost
 
-## The test
+A round trip for a gateway's first request at each station, and five bytes in each of its asks. A station that gives another engine shares no cached prompt with the last. None of this was timed.
 
-`test_new_weights_under_the_same_name_have_another_wording` in `tests/sim/test_wording.py` is expected to fail. It shows the cause, and runs no gateway.
+## The tests
+
+`test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their_text` in `tests/gateway/test_changed_model.py`, on real servers, and `test_new_weights_under_the_same_name_have_another_wording` in `tests/sim/test_wording.py`.

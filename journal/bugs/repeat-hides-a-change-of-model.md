@@ -1,6 +1,6 @@
 # A repeated request does not tell a gateway that the model has changed
 
-State: open
+State: fixed
 
 Found by: a tester of the clients, at ab1be14a
 
@@ -13,10 +13,16 @@ With one new request ahead of them, both got the new model's text.
 
 A gateway learns of a change when its cell turns a wording down. But a repeat with the old wording finds its saved session, and the cell checks no wording once a reply has a token.
 
-## A fix to try
+## The fix
 
-Call `Gateway._look_at_model` before writing a request that brings its own seed. That costs each such request a round trip. Nothing was tried.
+If an ask's wording [names an engine](new-weights-under-the-same-name.md), the cell compares it before it looks for a saved reply. An app's wording names none, so an app that asks again still gets what was saved.
 
-## The test
+The first plan was for the gateway to ask its cell before each seeded request. It was not built, since that costs a round trip each time, and a look that times out leaves the old word standing.
 
-`test_a_gateway_follows_a_change_of_model_although_its_next_request_is_a_repeat` in `tests/gateway/test_changed_model.py` is expected to fail.
+## What it cost
+
+Nothing beyond that fix's cost.
+
+## The tests
+
+`test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their_text` in `tests/gateway/test_changed_model.py`, on real servers. It replaces an expected failure whose stub cell had the old rule built in. `tests/sim/test_wording.py` has both kinds of ask.

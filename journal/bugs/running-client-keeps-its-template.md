@@ -49,15 +49,16 @@ A plug-in's argument may hold a key, so it is not in the name's checksum. If onl
 
 ## Why no fix is possible
 
-**Two templates that differ only in what looks like a date,** such as `3.1` and `3.2`, look alike unless the plug-in sets `template_sum`. Take a plug-in that notes the day on which it is loaded, and a server and a phone that started a day apart.
+**Two templates that differ only in what looks like a date,** such as `1/3` and `1/4`, look alike unless the plug-in sets `template_sum`. Take a plug-in that notes the day on which it is loaded, and a server and a phone that started a day apart.
 Then take two editions with those two days written in. All four write the same chats at every date that they could be shown, so writing the samples under a fixed clock would not help. The first pair must be served, and the second refused. That is an expected failure.
 
 **A client of 0.5.0** sends a finished prompt and no wording. One that wrote it with an old template sends the same bytes as an app that wants just that prompt, which must be answered.
 
 ## Left to try
 
-A review found that this does not cover all that is left. The checksum leaves out far more than dates. `At most 1000 words` and `At most 5000 words` have the same one, as do `Use 2-3 sentences` and `Use 40-50 sentences`.
-It could leave out only what matches a day near today. And the four templates above do differ if the clock is fixed before the plug-in is *loaded*. The argument stands for clients of 0.5.0.
+A review found that the checksum left out far more than dates, such as `1000 words` and `2-3 sentences`. Counts of up to five digits, ranges and decimals now count, unless they could be a year from 2020 to 2039, or a padded day or time.
+The cost is that a template which writes the day as `1-9`, or the time as `1430`, must set `template_sum`.
+It could still leave out only what matches a day near today. And the four templates above do differ if the clock is fixed before the plug-in is *loaded*. The argument stands for clients of 0.5.0.
 
 ## The tests
 
