@@ -21,3 +21,7 @@ That was probably a wrong guess. A reviewer found that the seed passed without t
 ## The test
 
 That seed in `tests/sim/test_small_workers.py` is expected to fail.
+
+## What the seed shows now
+
+At 44cbeef1 the deaf primary hands over both of its cells 0.8 s after the fault. The late resume comes 18 s later, after a slow verifier has made the same server hand them over again. Time ran out before that was traced.

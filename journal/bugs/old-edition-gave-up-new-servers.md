@@ -37,3 +37,7 @@ A server that cannot take the latest edition may wait for a former candidate tha
 ## The tests
 
 `tests/ops/test_old_desk.py` and `tests/sim/test_old_edition.py`.
+
+## Left to try
+
+The record could carry the ids of the editions with the highest number, and a server would infer no removal while one differs from its own. That would not cover a rival with a higher number, or a fleet that has had no `apply`. Time ran out, and it was not built.

@@ -58,3 +58,5 @@ Both stop the cell until the store returns, and lose nothing.
 
 - The primary is away from a site, and the only machine of the site that it lists fails after the other has returned. Every write needs a listed machine of the site. A stand-in would have to count in the site's own rules too, which keep it from a second primary. That was not built.
 - The standby's own claim timed out earlier in the epoch. That claim names no stand-in and may yet land, so the standby agrees to none. One that the store has turned down no longer counts.
+
+Time ran out before a fix for either was tried.

@@ -66,3 +66,5 @@ But the folder already tells a torn last write from the loss of synced ones. So 
 
 A review found that the argument does not cover all that is left. A wait would be right in both histories, and would lose no notice. The second fix accepts the same wait for a candidate, and publishing or `recover --without` would end it.
 So this is a choice of cost. Build and measure it, at least for a fleet of nine to twenty, where a dead server is rare.
+
+Time ran out before that was built.

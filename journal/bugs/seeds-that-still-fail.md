@@ -16,7 +16,7 @@ These failed at d6230576, or in the sweep of 957b61d8. The seeds of the later ta
 | 101001146 `models` | Not home in 30 s | The home was still draining, while replies of the old model ran. |
 | 101000691 `second`, 60004939 `notices` | The same | The first took 31 s, after a slow spell of its home's verifier. Not traced further. |
 | 102000558 `models`, 102000566 `wavering`, 102000727 `third` | Text was overdue | [The first](overdue-in-a-change-of-model.md#a-later-alarm) and [the second](idle-seat-renews-a-finished-reply.md) are partly traced. All three pass now, perhaps only because their runs have shifted. |
-| 103000159 `first` at d74c0086 | An admission that listed servers had not synced | The watch went by epoch 1008, which only an isolated disk seems to have known. The cell had been recovered as 1006, in doubt of that server. It may be a false alarm, but that was not shown. |
+| 103000159 `first` at d74c0086 | An admission that listed servers had not synced | The watch went by epoch 1008, which only an isolated disk seems to have known. The cell had been recovered as 1006, in doubt of that server. It is a false alarm: `Watch._outdated` took that recovery for a late swap. The seed passes when a record of a later term is compared only with the disks that it is not in doubt of. |
 | 103000058 `models` at d74c0086 | Not home in 30 s | Not traced |
 | 65000179 `hub` at 8debdd04 | A resume 0.29 s late | [Not traced](deaf-primary-misleads-the-election.md) |
 | 102000132 `notices` | A cell had 15 of its 16 notices | Not traced |
