@@ -57,3 +57,5 @@ The test's 40 phones all dial at once, so the leaving server was made to close i
 The turns were spread up to 15 s after the handover, and the server's deadline for a stop cut them short. It was not kept. It still failed, and it would cut off a packaged phone in the middle of a slow handshake, which has taken 8.5 s.
 
 No order can cover every such phone. A stopping server must close the phone's only link. TCP, the WebSocket's upgrade and a hello with its resume then take a round trip each, so from 670 ms the wait is over 2 s on an empty uplink.
+
+Time ran out before anything more was tried.

@@ -128,3 +128,5 @@ These were tried for the tester's finds, and dropped:
 - Slowing replies further, to an eighth of the heirs' rate, once the bound was spent. The estimate stayed lower, but replies on slow verifiers hardly ended, so two drains and a return home were not done in 60 to 90 s.
 - Holding the lag to four fifths in a fleet with one cell too. `slow-verifier` then seated 96, for no rider's benefit.
 - Timing a newcomer's wait by its seat. A phone that hears nothing asks again, which started the clock anew.
+
+Time ran out before anything more was tried for what is left, and no test shows it.

@@ -180,3 +180,5 @@ The gap now has 100 visits for each rider, which also allows for the phone's own
 ## A home whose verifier is lastingly slow
 
 A fixer of the pool saw late returns to such a home in `chaos`, at d6230576: 3.95 s in the `third` fleet of seed 77001315, and 2.4 s in the `hub` of 60005946. They were not traced, and are open.
+
+At 44cbeef1 the first passes, and the second waits 2.14 s. A test in `tests/sim/test_open_seeds.py` is expected to fail. Time ran out before any fix was tried.

@@ -6,21 +6,23 @@ Found by: `chaos`
 
 ## What is still open
 
-These failed at d6230576, or in the sweep of 957b61d8. The seeds of the later tables that were replayed there and are not listed pass. Of 39 fresh fleets with caches and one fault at a time, none failed at b2a8bb2f.
+These fail at 44cbeef1. Time ran out before any fix was tried. The causes come from reading each run's log.
 
 | Seeds | What the check says | Cause |
 | --- | --- | --- |
-| 77001315 `third`, 60005946 `hub` | Waits of 4.0 and 2.4 s | A return to a home whose verifier is slow |
-| 102000166 `hub`, 60004146 `notices` | Waits of 2.04 and 2.004 s | Each was just before a return home. Not traced further. |
-| 82000005 `sited` | A resume 12.7 s late | A phone of 0.4.0 waited out a doubt, [as it must](replies-wait-in-doubt.md). |
-| 101001146 `models` | Not home in 30 s | The home was still draining, while replies of the old model ran. |
-| 101000691 `second`, 60004939 `notices` | The same | The first took 31 s, after a slow spell of its home's verifier. Not traced further. |
-| 102000558 `models`, 102000566 `wavering`, 102000727 `third` | Text was overdue | [The first](overdue-in-a-change-of-model.md#a-later-alarm) and [the second](idle-seat-renews-a-finished-reply.md) are partly traced. All three pass now, perhaps only because their runs have shifted. |
 | 103000159 `first` at d74c0086 | An admission that listed servers had not synced | The watch went by epoch 1008, which only an isolated disk seems to have known. The cell had been recovered as 1006, in doubt of that server. It is a false alarm: `Watch._outdated` took that recovery for a late swap. The seed passes when a record of a later term is compared only with the disks that it is not in doubt of. |
-| 103000058 `models` at d74c0086 | Not home in 30 s | Not traced |
-| 65000179 `hub` at 8debdd04 | A resume 0.29 s late | [Not traced](deaf-primary-misleads-the-election.md) |
-| 102000132 `notices` | A cell had 15 of its 16 notices | Not traced |
-| 73100042 `notices` | A wait of 2.47 s | Not traced. It was the only failure among 29 fresh hubs with caches at 0418e546. |
+| 60005946 `hub` | A wait of 2.14 s | [A return to a home whose verifier is slow](planned-moves-over-budget.md) |
+| 73100042 `notices` | A wait of 2.47 s | It came while a verifier was slow. Not traced further. |
+| 82000005 `sited` | A resume 12.4 s late | A phone of 0.4.0 waited out a doubt, [as it must](replies-wait-in-doubt.md). |
+| 65000179 `hub` | A resume 0.29 s late | [Not traced](deaf-primary-misleads-the-election.md) |
+| 103000058 and 101001146 `models` | Not home in 30 s | In a change of model, the drained home became a standby again only 29 and 30 s after the fault's end. In the second it was still draining, while replies of the old model ran. The first went home 1.2 s after the alarm. |
+| 101000691 `second` | The same | It took 31 s, after a slow spell of its home's verifier. |
+| 60004939 `notices` | The same | One cell stayed away after its worker had hung. Not traced further. |
+| 104000082, 104000371 | The same | From a sweep, and not replayed |
+| 104000263, 104000422 | Late | The same |
+
+These had failed and pass there with no fix, perhaps only because their runs have shifted. Five were late: 77001315 `third`, 102000166 and 77000466 `hub`, and 60004146 and 77001165 `notices`. 102000132 `notices` lacked a notice.
+Text was overdue in [102000558 `models`](overdue-in-a-change-of-model.md#a-later-alarm), [102000566 `wavering`](idle-seat-renews-a-finished-reply.md) and 102000727 `third`.
 
 Mended since the tables below are [60002026 and 101000490](small-worker-starves.md), [82000124](first-poll-drops-texts.md) and [91000157](newcomers-prefixes-hold-a-move.md).
 

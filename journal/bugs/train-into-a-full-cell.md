@@ -67,3 +67,5 @@ The others met [an older bug](warm-copy-kept-a-rider-from-its-turns.md).
 ## Left to try
 
 A review found that the arithmetic begins at 201 riders, and shares run out at 151, or sooner among weak phones. Admitting newcomers only up to 800 would cover 200, and a fifth of the uplink could be kept whatever the signals.
+
+Time ran out before either was tried.

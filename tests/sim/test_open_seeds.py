@@ -18,6 +18,11 @@ def test_these_fleets_keep_their_times(seeds):
             raise LateError(failure.what)
 
 
+@pytest.mark.xfail(strict=True, raises=LateError, reason="planned-moves-over-budget.md")
+def test_a_cell_keeps_its_times_although_its_homes_verifier_is_lastingly_slow():
+    test_these_fleets_keep_their_times({60005946: "hub", 77001315: "third"})
+
+
 def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
     """A full cache is no excuse here, since the hub's other cells filled it after this one had asked."""
     monkeypatch.setattr("draftcell.lab.check.refusals.Refusals.refused", lambda *_: None)
