@@ -10,7 +10,7 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 
 | Seeds | What the check says | Cause |
 | --- | --- | --- |
-| 103000159 `first` at d74c0086 | An admission that listed servers had not synced | The watch went by epoch 1008, which only an isolated disk seems to have known. The cell had been recovered as 1006, in doubt of that server. It is a false alarm: `Watch._outdated` took that recovery for a late swap. The seed passes when a record of a later term is compared only with the disks that it is not in doubt of. |
+| 103000159 `first` at d74c0086 | An admission that listed servers had not synced | The watch went by epoch 1008, which only an isolated disk seems to have known. The cell had been recovered as 1006, in doubt of that server. It is a false alarm: `Watch._outdated` took that recovery for a late swap. A record of a later term is now compared only with the disks that it is not in doubt of, and the seed passes. `tests/sim/test_forgotten_epochs.py` plants a bug there. |
 | 60005946 `hub` | A wait of 2.14 s | [A return to a home whose verifier is slow](planned-moves-over-budget.md) |
 | 73100042 `notices` | A wait of 2.47 s | It came while a verifier was slow. Not traced further. |
 | 82000005 `sited` | A resume 12.4 s late | A phone of 0.4.0 waited out a doubt, [as it must](replies-wait-in-doubt.md). |

@@ -5,6 +5,7 @@ from simulated import LONG, Probe, running, target
 
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.world import ViolationError
+from draftcell.protocol.phone import Ask, Status
 from draftcell.replication import quorum
 
 
@@ -70,3 +71,41 @@ def test_a_claim_that_died_with_its_process_and_the_store_is_not_judged_by(monke
             sim.faults.full_disk(standby)
         with pytest.raises(ViolationError, match="has not synced"):
             sim.run_for(3)
+
+
+@pytest.mark.parametrize("skipping", [False, True])
+def test_an_epoch_that_only_the_missing_disk_knows_is_not_judged_by(monkeypatch, skipping):
+    sim = running({"count": 2, "reply_tokens": 10, "think_s": 100}, servers=5, for_s=5)
+    values, backups = dict(sim.store.values), {each: each.folder.copy() for each in sim.machines.values()}
+    for late in ("s4", "s3"):  # each such recovery leaps a thousand epochs
+        starts = {name: sim.faults.kill(each) for name, each in sim.machines.items()}
+        last = starts.pop(late)
+        for start in starts.values():
+            start()
+        sim.run_for(4)
+        last()
+        sim.run_for(4)
+    latest = sim.record(0)
+    sim.faults.kill(missing := sim.primary())
+    starts = [sim.faults.restore(*each) for each in backups.items() if each[0] is not missing]
+    sim.store.restore(values)
+    for start in starts:
+        start()
+    sim.run_for(5)
+    assert sim.record(0).epoch < latest.epoch and sim.record(0).unmerged == (missing.name,)
+    probe = Probe(sim)
+    sim.run_for(0.5)
+    ask = Ask(1, LONG, vouch=probe.all(Status)[-1].doubt)
+    if not skipping:
+        probe.send(ask)
+        sim.run_for(3)
+        assert probe.tokens() and probe.tokens() == target(LONG)[: len(probe.tokens())]
+        return
+    _, *standbys = sim.members()
+    monkeypatch.setattr(quorum, "_least", lambda followers, _: max(each.confirmed for each in followers.values()))
+    sim.faults.etcd_down()
+    for standby in standbys:
+        sim.faults.full_disk(standby)
+    probe.send(ask)
+    with pytest.raises(ViolationError, match=f"the listed {standbys[0].name} and {standbys[1].name} has not synced"):
+        sim.run_for(3)

@@ -304,8 +304,12 @@ class Watch:
         return not any(each.epoch >= record.epoch and each.primary != record.primary for each in on_disks)
 
     def _outdated(self, cell: int, record: Record, latest: Record) -> bool:
-        """A later epoch may be serving, or have served. If not, this record is all that the cell has to go by."""
-        return latest.primary in self._running() or any(each.newer_than(record) for each in self._on_disks(cell))
+        """A later epoch may be serving, or have served. If not, this record is all that the cell has to go by.
+
+        A later recovery is no late swap, though it cannot know the epoch on a disk that it is in doubt of.
+        """
+        on_disks = self._on_disks(cell, but=record.unmerged if record.term > latest.term else ())
+        return latest.primary in self._running() or any(each.newer_than(record) for each in on_disks)
 
     def _running(self) -> set[Member]:
         return {member for machine in self._cluster.machines.values() for member in machine.members}
