@@ -36,6 +36,8 @@ What is left is a hub whose standbys are as short of CPU, and a loss so sudden t
 `test_workers_that_are_short_of_cpu_in_a_rush_keep_their_cells_and_the_2_s` in `tests/sim/test_hub.py`, and the last two in `tests/sim/test_shedding.py`. The simulator has no front.
 `test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` in `tests/sim/test_starved_servers.py` passes, also when the standbys lose theirs.
 
+`test_riders_keep_their_turns_when_a_hub_and_its_standbys_all_lose_most_of_their_cpu` in `tests/sim/test_open_hubs.py` is expected to fail. All three become fifty times slower, and a rider waits 5.3 s. Time ran out before another fix was tried, and no test shows the rush on two real cores.
+
 The switches that were tried and not kept are in [a patch](hub-on-two-cores.patch).
 
 ## Moves that were worse than staying

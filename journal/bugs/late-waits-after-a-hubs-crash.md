@@ -54,7 +54,37 @@ The host withheld 0.3%, 6% and 10% of the machine's CPU in 650b4685's runs, so i
 Those runs had 4, 8 and 7 handovers, where 0.5.0 had four each time, all of them returns home. The logs blame a process short of CPU for one, two and one. In the third they also blame late standbys for one, and a stalling process for one. No reason was collected for four of the second run's.
 These runs do not show the cause. They came before 5f6165e1, which keeps an overfull cell shut for 2 s after its pool was last seen full.
 
+## The rule for two losses
+
+A developer cut `hub-lost` to 62 s, with a warm-up of 20 s and the hub dead from 35 to 52 s. It ran at bc8ee33d, with some tracing, and in turn with `standby_lost_too` (`pool/risks.py`) returning nothing.
+These are all of the runs, on 20 quiet cores and with one seed. Only `bench`'s own checker judged them.
+
+| | With the rule | Without | Simulated: with; without |
+| --- | --- | --- | --- |
+| Tokens/s | 23,458; 24,316; 22,624 | 38,841; 39,131; 36,053 | 46,828; 52,063 |
+| A cell's longest spell with no admission | 20; 19; 20 s | 11; 10; 13 s | 17; 14 s |
+| Waits judged to break the 2 s | 114; 95; 79 | 0; 0; 0 | 0; 0 |
+| The longest wait through the crash | 2.5; 2.7; 2.7 s | 2.9; 3.4; 3.6 s | 2.1; 2.4 s |
+
+So that rule causes the lost goodput and the dark cells. Without it, the cap of 850 and the changes to handovers, which were also suspected, left goodput near that of 0.5.0's whole runs.
+
+**Before the crash,** the hub must be ready to be lost with the other hub, which leaves three slow verifiers. That forecast failed in over a third of its sampled reviews. Its simulated cells had up to 845 riders seated and only about 400 admitted.
+The rest are not refused, since `Guard.shut` looks only at the loss of one server. They wait for up to 29 s at p99, with seats and room in the cache. On real processes one cell also admitted nobody for 17 s from the 20th second.
+
+**After the crash,** the dark cells refused for want of cache. The other hub had inherited three cells, and its text was more than the pool could hold if it and a standby were lost too (`Guard._tell_helpers`). That would be a second and a third loss.
+
+**The late waits may be a mistake of the bench.** Every one spanned the change of primary in one of the dead hub's cells, and ended within 4 s of the crash, so it should have had 5 s. Longer ones were excused in the other runs.
+The bench asks who leads just before a fault, and waits 0.5 s for answers (`LOOK_WITHIN_S`). A hub that answers later is left out of `leads`, and its cells earn no time. The `fault` events were not kept, so this is not proved. Nor does it explain the run above that broke the 5 s.
+
+Time ran out before any fix. Removing the rule would let riders be late after two losses, so it stays. These are left to try:
+
+- Refuse newcomers while the forecast of two losses fails, so that they hold no room.
+- Count a server that is already dead as one of the two.
+- Have the bench ask again until every running server has answered.
+
 ## The tests
+
+`test_two_hubs_beside_slow_stations_seat_no_more_riders_than_they_can_soon_admit` in `tests/sim/test_open_hubs.py` is expected to fail. It shows the newcomers' wait, but not the dark cells after the crash.
 
 `test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` and `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` in `tests/sim/test_hub.py`.
 

@@ -82,7 +82,7 @@ The rule of two late ticks [was too eager, and is narrower now](hub-on-two-cores
 This holds only for a loss with no bound. Each of n riders needs a token every 2 s, which costs some c seconds of CPU. If every server is left under nc/2 of a core, some token is late, even for n = 1.
 A history in which that loss comes just after an admission is the same, until then, as one in which it never comes. So only a cell that refuses everybody is safe, and a wait is itself the broken promise.
 
-It does not cover a primary that is slowed beside sound standbys. They could notice that for it, which was not tried.
+It does not cover a primary that is slowed beside sound standbys. They could notice that for it, but time ran out before that was tried.
 
 ## The tests
 
