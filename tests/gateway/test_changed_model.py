@@ -146,3 +146,11 @@ def test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their
             repeated = text_at(running)
         with gateway(fleet) as fresh:
             assert text_at(fresh) == repeated != old
+
+
+@in_loop
+async def test_new_weights_are_named_afresh_although_phones_are_shown_the_same_name():
+    async with serving(stations=followed(Words())) as (cell, sdk):
+        for engine, label in (1, "old"), (2, "new"):
+            cell.answer = Giving(cell, Wording(2, 2, 100, engine))
+            assert (await sdk.chat.completions.create(**ANY)).model == label

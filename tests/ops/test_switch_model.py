@@ -10,11 +10,12 @@ from contextlib import contextmanager
 
 import pytest
 from msgspec.structs import replace
+from ops.test_apply import desk
 from real_fleet import OPEN, real_fleet, until
 
 from draftcell.client import Request, find_station
 from draftcell.lab.check.target import target_reply
-from draftcell.settings import ModelSettings, PilotSettings, load_fleet
+from draftcell.settings import ModelSettings, PilotSettings, load_fleet, save_fleet
 
 pytestmark = pytest.mark.cluster
 
@@ -90,3 +91,21 @@ def test_a_pilot_restarts_two_servers_and_can_be_undone(tmp_path):
         assert asyncio.run(find_station(urls["d"], "a", "ada"))._url == urls["a"]  # which has the pilot's tokenizer
         assert "seed 2" not in switch(fleet, pilot=None).rpartition("restarted")[2]
         assert settles_on(OLD)
+
+
+def test_a_named_server_that_refuses_the_token_is_passed_over(tmp_path):
+    with real_fleet(tmp_path, "abcd", secure=True) as fleet:
+        ours, settings = fleet.file, load_fleet(fleet.file)
+        edited = desk(fleet)
+        assert fleet.run("apply", file=edited).returncode == 0
+        fleet.kill("d")
+        (other := tmp_path / "other-secret").write_text("another secret " * 4)
+        other.chmod(0o600)
+        fleet.file = tmp_path / "other.toml"
+        save_fleet(fleet.file, replace(settings, secret_file=str(other)))
+        fleet.start("d")
+        fleet.opened()
+        fleet.file = ours
+        save_fleet(edited, replace(load_fleet(edited), model=ModelSettings(seed=2)))
+        done = fleet.run("switch-model", "--without", "d", file=edited, within_s=240)
+        assert (done.returncode, "seed 2] runs on a, b" in done.stdout) == (0, True), done

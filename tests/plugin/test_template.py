@@ -67,7 +67,7 @@ def test_a_text_that_is_loaded_twice_keeps_its_checksum(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "amounts", [("1000", "5000"), ("2048", "16384"), ("2-3", "40-50"), ("15 to 20", "2 to 3"), ("3.1", "3.2")]
+    "amounts", [("1000", "5000"), ("2048", "16384"), ("2-3", "40-50"), ("15 to 20", "2 to 3"), ("0.75", "0.9")]
 )
 def test_an_amount_is_no_date(amounts):
     assert len({sum_of(Formed(f"It is 9 May 2027. Use {each} words: %s")) for each in amounts}) == 2
@@ -86,3 +86,9 @@ def test_each_load_of_a_text_has_the_sum_that_a_server_would_give_it(monkeypatch
         servers = Formed(text.form)
         servers.tokenizer = text.tokenizer
         assert load_text("plugin:formed").template_sum == sum_of(servers)
+
+
+@pytest.mark.parametrize("form", ["%-d.%-m.", "%-m-%-d", "%H%M"])
+def test_a_short_date_with_no_other_number_near_it_is_no_amount(form):
+    moments = (datetime(2026, 12, 1) + timedelta(hours=25.13 * step) for step in range(400))
+    assert len({sum_of(Formed(f"Today is {moment.strftime(form)} here: %s")) for moment in moments}) == 1

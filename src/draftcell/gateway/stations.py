@@ -75,5 +75,5 @@ class Stations:
         """A model that is known only by its template is taken for the first that a cell names."""
         ours = self.model.wording
         if ours.name:
-            return ours.of_any_engine().fits(wording)
+            return ours.fits(wording)
         return wording.template == ours.template and not any(each.name for each in self.known)

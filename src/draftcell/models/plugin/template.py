@@ -18,9 +18,9 @@ _NAME = rf"((?<![a-z])|(?=(?-i:[A-Z])))({'|'.join(map(re.escape, filter(None, _N
 _FIELD = rf"(\d++(st|nd|rd|th)?|{_NAME})"
 # Many templates tell the model the date, and two processes may start on different days. A lone number is no date.
 DATES = re.compile(rf"\s*({_FIELD}(\s*[^\s\d]{{0,2}}?\s*(the\s+)?{_FIELD})+|\d{{4,}}|{_NAME})", re.IGNORECASE)
-# Nor is a count, a range or a decimal, unless it has a year or could be a day or a time, as 01-09 and 14.30 could.
+# Nor is a count, a range or a decimal, unless it has a year or could be a day or a time, as 9.1 and 1430 could.
 AMOUNT = re.compile(r"\s*(\d{4,5}|\d+\s*([-\u2013.,]|to|or)\s*\d+)")
-DATED = re.compile(r"\b(20[23]\d|\d\d\.\d\d|(0\d|1[012])-[0-3]\d|[0-3]\d-(0\d|1[012]))\b")
+DATED = re.compile(r"\b([0-3]\d[0-5]\d|[0-3]?\d\.[0-5]?\d|(0?\d|1[012])-[0-3]?\d|[0-3]?\d-(0?\d|1[012]))\b")
 
 
 class Summed:
