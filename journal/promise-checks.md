@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been eighteen checks, and [the eighteenth](#the-eighteenth-check) is of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been nineteen checks, and [the eighteenth](#the-eighteenth-check) is the fullest of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,20 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+
+## The nineteenth check
+
+It ran two storms of four minutes at 44cbeef1, with no controls: 24 faults, 2,497 requests and 200,769 tokens. Its checker flagged all eleven planted faults. It judged 54 promises held and 6 broken, and did not check 143.
+
+| Promise | Verdict |
+| --- | --- |
+| Exact and Saved, in 6,526 resumes; 27 erasures; 3 revocations | Held |
+| The 5 s | **Broken** after power cuts, with four or five servers on two cores, and in 14 moves across a cut |
+| A deposed primary acknowledges nothing more | **Broken** once. A hub woke from a pause and sent one token, 1 s after the next epoch's first. The token stood, and may have been saved before the pause. |
+| An unexpired notice is known | **Broken** once, for another cell's notice across a cut |
+
+At the same commit, 9 of 1,537 fresh seeds of `chaos` failed. Five were late, and two [prefilled a lost text](bugs/lost-text-was-warmed.md). Seed 104000937 of `wavering` acknowledged text that differed from an earlier ack, which is not traced.
+In 104000182 of `third`, a cell was founded anew while its only disk was silent, after its record and two other disks were lost.
 
 ## The eighteenth check
 

@@ -9,17 +9,16 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | open | a tester of the operator's tools |
+| [A text that lost a merge is still prefilled](lost-text-was-warmed.md) | open | `chaos` |
+| [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | open | a tester of the operator's tools |
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | open | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
-| [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | open | a tester of the clients |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | partly fixed | the model of three cells, and a tester of the core |
 | [An idle seat renewed a finished reply](idle-seat-renews-a-finished-reply.md) | open | `chaos`, in seed 102000566 of `wavering` at 957b61d8 |
-| [A gateway gives the old weights' text if the new ones have the same name](new-weights-under-the-same-name.md) | open | a tester of the clients |
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | partly fixed | a tester of the operator's tools |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
 | [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | open | a tester of the clients |
-| [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | open | a tester of the clients |
+| [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | partly fixed | a tester of the clients |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | open | a tester of the operator's tools |
 | [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | open | the test suite, in the simulator |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
@@ -64,6 +63,11 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | impossible | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
 | [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |
+| [`switch-model` stopped for a server that it was told to pass over](switch-model-ignored-without.md) | fixed | a tester of the operator's tools |
+| [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
+| [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
+| [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | fixed | a tester of the clients |
+| [A gateway gives the old weights' text if the new ones have the same name](new-weights-under-the-same-name.md) | fixed | a tester of the clients |
 | [The live page ranked a cell that was away from home with any that had a note](away-cell-was-not-listed-first.md) | fixed | the full CI |
 | [Two commands reported a failure for a job that was done, or soon would be](commands-misreported-what-overtook-them.md) | fixed | a tester of the operator's tools |
 | [One dead pilot server shut its station to new clients](dead-pilot-server-denies-newcomers.md) | fixed | a tester of the clients |

@@ -23,3 +23,7 @@ A round trip for a gateway's first request at each station, and five bytes in ea
 ## The tests
 
 `test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their_text` in `tests/gateway/test_changed_model.py`, on real servers, and `test_new_weights_under_the_same_name_have_another_wording` in `tests/sim/test_wording.py`.
+
+## What the first fix missed
+
+Its tester found the new weights' text under the old folder's path. A gateway now loads the model afresh when the engine changes. One that had no request before the change still shows the old path.

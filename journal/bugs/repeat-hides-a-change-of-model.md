@@ -1,6 +1,6 @@
 # A repeated request does not tell a gateway that the model has changed
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the clients, at ab1be14a
 
@@ -26,3 +26,7 @@ Nothing beyond that fix's cost.
 ## The tests
 
 `test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their_text` in `tests/gateway/test_changed_model.py`, on real servers. It replaces an expected failure whose stub cell had the old rule built in. `tests/sim/test_wording.py` has both kinds of ask.
+
+## What is left
+
+The fix's tester killed and restarted a pilot's server, and moved a gateway to that station. All 16 seeded repeats got the usual model's text, in each of two runs. The repeat probably goes as a `Resume`, which the check does not cover. Time ran out, and it has no expected failure.

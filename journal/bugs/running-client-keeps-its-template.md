@@ -56,8 +56,8 @@ Then take two editions with those two days written in. All four write the same c
 
 ## Left to try
 
-A review found that the checksum left out far more than dates, such as `1000 words` and `2-3 sentences`. Counts of up to five digits, ranges and decimals now count, unless they could be a year from 2020 to 2039, or a padded day or time.
-The cost is that a template which writes the day as `1-9`, or the time as `1430`, must set `template_sum`.
+A review found that the checksum left out far more than dates, such as `1000 words` and `2-3 sentences`. Counts of up to five digits, ranges and decimals now count, unless they could be a year, a day or a time.
+The first try also counted `9.1.`, `1-9` and `1430`, and its tester found that this denied clients which started later than their servers. So `1000` and `2000`, or `2-3` and `3-4`, still look alike.
 It could still leave out only what matches a day near today. And the four templates above do differ if the clock is fixed before the plug-in is *loaded*. The argument stands for clients of 0.5.0.
 
 ## The tests
