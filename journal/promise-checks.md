@@ -9,7 +9,7 @@ The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under 
 The other broken rows are waits, a stop, a share that came late and a slow SIGTERM.
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
-A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
 
 ## The nineteenth check
 
@@ -1332,7 +1332,7 @@ The second check's deciding commit is aace687. In its runs under load no token w
 [an upgrade that also changes the engine](bugs/upgrade-settles-on-a-changed-engine.md) joined two engines' replies, [a server that slept through a cell's removal](bugs/copies-that-nobody-expired.md) brought a deleted reply back,
 and at 50d8fe3 one server's wrong fleet file erased a stopped cell's replies. That last loss came with 9afe32e, and daeceda fixed it. Most other broken rows are waits.
 
-A row is judged only by what these runs showed. So "held" does not close [a known issue](../README.md#known-issues) that they did not meet.
+A row is judged only by what these runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
 
 ## Verdicts of the first two checks
 

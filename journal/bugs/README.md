@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are not wholly fixed come first, and are among
-[the known issues](../../README.md#known-issues). Each of those has a test that is expected to fail, or is merged into a bug that has.
+[the known issues](../../docs/known-issues.md). Each of those has a test that is expected to fail, or is merged into a bug that has.
 The reviews and the testers named here were models that had not written the code.
 A file may name code and tests that a later design has replaced. `git log -- "*NAME"` finds such a path.
 
