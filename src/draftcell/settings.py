@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from functools import partial
+from functools import cached_property, partial
 from ipaddress import IPv6Address
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
@@ -52,6 +52,7 @@ BatchTokens = Annotated[int, Meta(ge=2, le=2**31)]  # a sequence takes one, so o
 BatchSize = Annotated[int, Meta(ge=1, le=1024)]
 Threads = Annotated[int, Meta(ge=1, le=256)]
 CacheSize = Annotated[int, Meta(ge=1, le=1_000_000)]
+Losses = Annotated[int, Meta(ge=1, le=2)]
 Verifier = TypeVar("Verifier", bound=Struct)
 LEAST_FLOOR_TOKENS_S = 2.0
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
@@ -182,6 +183,7 @@ class ServerSettings(Table, frozen=True, kw_only=True):
     peer_port: Port = 7401  # for other servers
     admin_port: Port = 7402  # HTTP
     url: PhoneUrl | None = None  # where phones reach it, if not at its host and port
+    zone: Name | None = None  # servers of one zone may fail together; left out, the zone has the server's name
     verifier: OwnVerifier = OwnVerifier()
     disk_only: bool = False  # it has no model, takes no phones, and holds only the cells whose `site_disk` it is
 
@@ -243,11 +245,14 @@ def edition_number(edition: str) -> int:
     return int(number[:9]) if number.isdecimal() else 0
 
 
-class Fleet(OwnSettings, frozen=True, kw_only=True):
+class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
+    """It never changes, so what follows from it is worked out once, and kept in the instance's dictionary."""
+
     edition: str = ""  # that these settings are, or that they are an edit of
     servers: Annotated[tuple[ServerSettings, ...], Meta(min_length=2)]
     cells: tuple[CellSettings, ...]
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
+    losses: Losses = 1  # the zones for whose overlapping loss admission keeps room
     lend: bool = True
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     riders: RiderSettings | None = None
@@ -311,8 +316,27 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
         """The servers that may lead or help any cell near them, in the file's order."""
         return [server.name for server in self.servers if not server.disk_only]
 
+    @cached_property
+    def _servers_by_name(self) -> dict[str, ServerSettings]:
+        return {server.name: server for server in self.servers}
+
     def server(self, name: str) -> ServerSettings | None:
-        return next((server for server in self.servers if server.name == name), None)
+        return self._servers_by_name.get(name)
+
+    def zone_of(self, name: str) -> str:
+        """A server that names no zone, or has left the fleet, is a zone by itself."""
+        server = self.server(name)
+        if server is None or server.zone is None:
+            return name
+        return server.zone
+
+    def has_verifier(self, name: str) -> bool:
+        server = self.server(name)
+        if server is None or server.disk_only:
+            return False
+        if server.verifier.absent is None:
+            return not self.model.absent
+        return not server.verifier.absent
 
     def model_of(self, name: str) -> ModelSettings:
         model = self.pilot.model if self.pilot and name in self.pilot_servers() else self.model
@@ -330,7 +354,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True):
         return tuple(dict.fromkeys(name for pair in pairs for name in pair))
 
     def verifiers(self) -> list[str]:
-        return [each.name for each in self.servers if not (each.disk_only or each.verifier.over(self.model).absent)]
+        return [server.name for server in self.servers if self.has_verifier(server.name)]
 
     def url(self, address: str, scheme: Literal["ws", "http"] = "ws") -> str:
         return f"{scheme}{'s' if self.tls else ''}://{address}"

@@ -23,6 +23,7 @@ from draftcell.settings import (
     FileName,
     Fleet,
     Jitter,
+    Losses,
     Milliseconds,
     ModelSettings,
     Name,
@@ -158,6 +159,7 @@ class StationSpec(Table, frozen=True, kw_only=True):
 
     server: ServerNumber
     cells: tuple[CellId, ...] = ()  # whose home it is
+    zone: Name | None = None  # as in `ServerSettings`
     verifier: OwnVerifier = OwnVerifier()
     site_disk: bool = False  # as in `CellSettings`, which says what it gains, why it is off, and when to turn it on
 
@@ -234,6 +236,7 @@ class Scenario(Table, frozen=True, kw_only=True):
     # measures one verifier. Turn it on to measure a fleet that shares them. See journal/lending.md.
     lend: bool = False
     standbys: Annotated[int, Meta(ge=1, le=4)] = 2
+    losses: Losses = 1
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     station_round_trip_ms: Milliseconds = 0.0
     replies: FileName | None = None  # recorded text, in place of the hash
@@ -419,9 +422,11 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
     """The scenario's servers and cells on loopback, with ports taken from `ports`, or from 7400 up."""
     port: Callable[[], int] = (ports or count(FIRST_PORT)).__next__
     verifier, uplink = scenario.verifier, scenario.uplink
-    homes, own = scenario.homes, defaultdict(OwnVerifier, {each.server: each.verifier for each in scenario.stations})
+    homes = scenario.homes
     disks = {station.server: f"s{station.server}-disk" for station in scenario.stations if station.site_disk}
-    servers = [ServerSettings(name=f"s{number}", verifier=own[number]) for number in range(scenario.servers)]
+    servers = [ServerSettings(name=f"s{number}") for number in range(scenario.servers)]
+    for station in scenario.stations:
+        servers[station.server] = replace(servers[station.server], zone=station.zone, verifier=station.verifier)
     servers += [ServerSettings(name=name, disk_only=True) for name in disks.values()]
     return Fleet(
         servers=tuple(replace(server, port=port(), peer_port=port(), admin_port=port()) for server in servers),
@@ -438,6 +443,7 @@ def fleet_for(scenario: Scenario, control: ControlSettings, ports: Iterator[int]
             for cell in scenario.cells
         ),
         standbys=min(scenario.standbys, scenario.servers - 1),
+        losses=scenario.losses,
         lend=scenario.lend,
         retention_s=scenario.retention_s,
         model=ModelSettings(seed=scenario.seed, replies=scenario.replies, **asdict(verifier)),
