@@ -18,7 +18,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | partly fixed | a tester of the operator's tools |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
 | [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | open | a tester of the clients |
-| [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | partly fixed | a tester of the clients |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | open | a tester of the operator's tools |
 | [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | open | the test suite, in the simulator |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
@@ -66,6 +65,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [`switch-model` stopped for a server that it was told to pass over](switch-model-ignored-without.md) | fixed | a tester of the operator's tools |
 | [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
+| [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | fixed | a tester of the clients |
 | [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | fixed | a tester of the clients |
 | [A gateway gives the old weights' text if the new ones have the same name](new-weights-under-the-same-name.md) | fixed | a tester of the clients |
 | [The live page ranked a cell that was away from home with any that had a note](away-cell-was-not-listed-first.md) | fixed | the full CI |

@@ -1,6 +1,6 @@
 # A repeated request does not tell a gateway that the model has changed
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the clients, at ab1be14a
 
@@ -27,6 +27,8 @@ Nothing beyond that fix's cost.
 
 `test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their_text` in `tests/gateway/test_changed_model.py`, on real servers. It replaces an expected failure whose stub cell had the old rule built in. `tests/sim/test_wording.py` has both kinds of ask.
 
-## What is left
+## What the first fix missed
 
-The fix's tester killed and restarted a pilot's server, and moved a gateway to that station. All 16 seeded repeats got the usual model's text, in each of two runs. The repeat probably goes as a `Resume`, which the check does not cover. Time ran out, and it has no expected failure.
+The fix's tester killed and restarted a pilot's server, and moved a gateway to that station. All 16 seeded repeats got the usual model's text, in each of two runs.
+A phone that remembers a reply repeats its question as a `Resume`, and only an `Ask` was checked. The rule is now about what a request means, and not its type: every request that is not owed a reply passes the check (`Resume.repeats_an_ask`).
+That includes a trial resume, which also waits until the cell knows its engines. `test_a_question_that_is_repeated_at_a_pilots_station_is_told_of_the_pilot` in `tests/sim/test_wording.py` has both kinds.

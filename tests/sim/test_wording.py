@@ -1,5 +1,7 @@
 """No model begins a reply to a prompt that was written for another."""
 
+from array import array
+
 import pytest
 from sim.test_engines import NEW, OLD, REQUEST, TOKENIZER, new, pilot_at, started, with_another_tokenizer
 from simulated import Probe
@@ -9,6 +11,7 @@ from draftcell.lab.sim import switching
 from draftcell.lab.sim.verifier import Accelerator
 from draftcell.protocol import phone as wire
 from draftcell.protocol.wording import Wording
+from draftcell.sessions.running_hash import hash_of
 from draftcell.settings import PilotSettings
 
 SHORT = wire.Request(REQUEST.prompt, REQUEST.seed, 5)
@@ -91,6 +94,23 @@ def test_only_an_ask_that_names_its_engine_passes_over_a_saved_reply_of_the_old_
     for wording, kind in (old, wire.OtherModel), (old.of_any_engine(), wire.Admit):
         (again := Probe(sim)).send(wire.Ask(2, SHORT, wording=wording))
         assert isinstance(again.wait_for(wire.Admit | wire.Error), kind)
+
+
+@pytest.mark.parametrize("trial", [False, True], ids=["from its start", "by its hash"])
+def test_a_question_that_is_repeated_at_a_pilots_station_is_told_of_the_pilot(trial):
+    sim = started()
+    pilot_at(sim, "s0")
+    sim.settle()
+    sim.run_for(2)
+    usual, first = sim.primary(2).node.lender.engine.wording, Probe(sim, cell=2)
+    first.send(wire.Ask(1, SHORT, wording=usual))
+    first.finish()
+    repeat = wire.Resume(2, wire.session_id("probe", SHORT), 0, from_cell=2, wording=usual)
+    if trial:
+        shown = array("I", first.tokens())
+        repeat.position, repeat.text_hash, repeat.trial = len(shown), hash_of(shown), True
+    (again := Probe(sim)).send(repeat)
+    assert isinstance(again.wait_for(wire.Admit | wire.Error), wire.OtherModel)
 
 
 OWN_CONTEXT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="primary-vets-with-its-own-model.md")

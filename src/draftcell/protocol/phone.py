@@ -227,6 +227,10 @@ class Resume(Moving, tag=2):
         """Whether its phone has been told that the session is saved. It was sent to that cell."""
         return bool(self.position) or self.admitted or self.from_cell in (None, cell)
 
+    def repeats_an_ask(self, cell: int) -> bool:
+        """Whether the app has asked its question again, and the phone only remembers where the reply was."""
+        return self.trial or not self.owed(cell)
+
 
 class Draft(Message, tag=3):
     position: Count

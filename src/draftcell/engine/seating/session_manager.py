@@ -455,20 +455,22 @@ class SessionManager:
         if isinstance(message, Resume) or (seat and seat.has_answered(message)):
             self._holds.requests.setdefault(connection, (message, now))
         moved = isinstance(message, Resume) and self.migrations.origin(message) is not None
-        ready = self.ready and (self._engines.known or (isinstance(message, Resume) and message.position > 0))
+        # Any request that is not owed a reply is the app's question, so it must fit the model that is given now.
+        asks = isinstance(message, Ask) or message.repeats_an_ask(self.migrations.cell)
+        has_model = not asks and isinstance(message, Resume) and message.position > 0
+        ready = self.ready and (self._engines.known or has_model)
         if not ready or now < connection.account.answer_at or connection.account.vetting:
             self._deferred[connection] = message
         elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
             self._refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
+        elif asks and (engine := self._engines.replacing(message.wording, connection.tokenizer)):
+            self._send(connection, self._engines.describe(engine, message.ticket))
         elif isinstance(message, Ask):
             self._ask(connection, message, now)
         elif not self.migrations.fetch(Migration(connection, message), now):
             self._resume(connection, message, now, gone_there=moved)
 
     def _ask(self, connection: PhoneConnection, ask: Ask, now: float, fetched: tuple[bytes, ...] = ()) -> None:
-        if engine := self._engines.replacing(ask.wording, connection.tokenizer):
-            self._send(connection, self._engines.describe(engine, ask.ticket))
-            return
         try:
             request = self._composer.compose(connection.phone, ask, partial(connection.account.charge, now=now))
         except MissingTextError as error:
