@@ -31,9 +31,9 @@ A phone that sends no hash, or resumes from before the texts part, says the same
 No wait would tell it more, and a refusal would lose the reply in both.
 
 Two texts of a reply that has moved now change places too, if they have moved equally often. Otherwise a move may have replaced one, and a late message could name the text that the rider gave up.
-So that phone must repeat its request, as for a contested seat. One that has just moved on again is not made to, and gets `text_differs`. Carrying that in `Fetch` is left to try. A copy that has been handed on keeps no loser either.
+So that phone must repeat its request, as for a contested seat. One that has just moved on again repeats it to its new cell, which says so in its `Fetch`. A copy that has been handed on keeps no loser either.
 
 ## The tests
 
 `test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has` in `tests/sim/test_two_histories.py`, and the three after it. The last is expected to fail. The upgrade takes the same path, and has no test of its own.
-`tests/sim/test_two_texts_of_a_move.py` has the moves, and that case is expected to fail.
+`tests/sim/test_two_texts_of_a_move.py` has the moves.

@@ -10,8 +10,6 @@ from simulated import LONG, Probe, stored
 from draftcell.protocol import phone as wire
 from draftcell.sessions.running_hash import hash_of
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="wavering-engine-under-wrong-dates.md")
-
 
 def with_two_texts_of_which_the_first_moved(both):
     """Returns the history. The first text has the later dates, and the rider has the second."""
@@ -34,7 +32,7 @@ def with_two_texts_of_which_the_first_moved(both):
     return history
 
 
-@pytest.mark.parametrize(("both", "cell"), [(True, 0), (True, 1), pytest.param(False, 1, marks=FORGOTTEN)])
+@pytest.mark.parametrize(("both", "cell"), [(True, 0), (True, 1)])
 def test_a_phone_goes_on_with_its_text_of_a_reply_that_has_moved(both, cell):
     history = with_two_texts_of_which_the_first_moved(both)
     shown = len(history.text)
@@ -42,11 +40,17 @@ def test_a_phone_goes_on_with_its_text_of_a_reply_that_has_moved(both, cell):
     history.assert_kept(cell)
 
 
-def test_a_text_that_a_move_may_have_replaced_comes_back_only_for_a_request_that_is_repeated():
+@pytest.mark.parametrize("cell", [0, 1], ids=["she stays", "she moves on"])
+def test_a_text_that_a_move_may_have_replaced_comes_back_only_for_a_request_that_is_repeated(cell):
     history = with_two_texts_of_which_the_first_moved(both=False)
-    sim, text, probe = history.sim, history.text, Probe(history.sim)
+    sim, text, probe = history.sim, history.text, Probe(history.sim, cell=cell)
     for repeated in False, True:
-        probe.send(wire.Resume(1, SESSION, len(text), text_hash=hash_of(array("I", text))))
+        probe.send(
+            wire.Resume(1, SESSION, len(text), from_cell=0 if cell else None, text_hash=hash_of(array("I", text)))
+        )
         sim.run_for(1)
         assert (stored(sim, LONG)[: len(text)] == text) == repeated
+        assert len(probe.all(wire.Wait)) == 1
     assert probe.tokens() and not probe.all(wire.Error)
+    assert history._leave(probe) == []
+    history.assert_kept(cell)

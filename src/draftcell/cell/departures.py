@@ -62,7 +62,7 @@ class Departures:
         primary, session = service.primary, service.primary.table.owned(fetch.phone, fetch.session)
         request = Resume(0, fetch.session, fetch.position, text_hash=fetch.text_hash)
         request.vouch, request.trial = fetch.vouch, fetch.trial
-        primary.reinstate(fetch.phone, request)
+        chosen = primary.reinstate(fetch.phone, request, lambda: fetch.current)
         answer = Fetched(fetch.for_cell, fetch.session, fetch.phone, None, fetch.migration)
         settle = service.session_manager.migrations.settle
         found = settle(fetch.phone, request, fetch.after, fetch.behind) if fetch.after else Fate.TAKEN
@@ -80,6 +80,9 @@ class Departures:
             service.session_manager.migrations.call_off(fetch.phone, fetch.session)
         elif session is None:
             answer.doubted = term if notice and service.session_manager.board.unsure else None
+        elif not chosen:
+            answer.maybe_late = True
+            service.scheduler.touch(session)
         else:
             if not notice:
                 primary.doubt.clear(session)

@@ -456,6 +456,7 @@ class Fetch(Message):
     trial: bool = False  # as in her `Resume`
     owed: bool = False  # likewise
     behind: Behind = (0, 0)  # of `after`
+    current: bool = False  # she has repeated her request after a challenge, so it is no late message
 
 
 class Fetched(Message):
@@ -472,6 +473,7 @@ class Fetched(Message):
     untaken: bool = False  # this cell never took it `after` that departure, and now never will
     touched: Stamp = 0  # of the copy that has `left`
     age_s: Seconds | None = None  # of the session, at most (`sessions.births`)
+    maybe_late: bool = False  # she names a text that a move may have replaced, which only a `current` fetch gets
 
 
 class Taken(Message):

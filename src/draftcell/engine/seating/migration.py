@@ -51,6 +51,7 @@ class Migration:
     stamp: int = 0
     until: float = 0.0
     detour: bool = False  # as in its `Fetch`
+    current: bool = False  # likewise
     asked: tuple[float, float] = -inf, -inf
 
     @property
@@ -79,7 +80,7 @@ class Migrations:
         return None if resume.from_cell == self.cell else resume.from_cell
 
     def fetch(self, migration: Migration, now: float) -> bool:
-        """From the cell that its request names. Like the next two, it is False if there is no such cell to ask."""
+        """From the cell that its request names. Like the next three, it is False if there is no such cell to ask."""
         origin = self.origin(migration.resume)
         return origin is not None and self._ask(migration, origin, now)
 
@@ -90,6 +91,11 @@ class Migrations:
     def turn_back(self, migration: Migration, untaken: Departure, now: float) -> bool:
         """The copy that is `behind` was handed on, and never taken."""
         return self._ask(migration, migration.behind[0], now, untaken=untaken)
+
+    def insist(self, migration: Migration, now: float) -> bool:
+        """Ask the same cell again, since the request has proved to be current."""
+        migration.current = True
+        return self._ask(migration, migration.cell, now, after=migration.after)
 
     def settle(self, phone: str, request: Resume, left: Departure, behind: Behind) -> Fate:
         """Of a reply that was handed to this cell. No other may hear that it is untaken before the next write."""
@@ -134,7 +140,7 @@ class Migrations:
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
         migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
         fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
-        fetch.vouch, fetch.trial = resume.vouch_there, resume.trial
+        fetch.vouch, fetch.trial, fetch.current = resume.vouch_there, resume.trial, migration.current
         fetch.owed = resume.owed(self.cell) and not migration.anew
         fetch.detour, fetch.behind, fetch.after, fetch.untaken = (
             connection.move_overdue,

@@ -326,6 +326,9 @@ class SessionManager:
             self._hold(connection, resume, now, answer.doubted)
         elif not self.ready:
             self._refuse(connection, resume.ticket, (0, EXPIRING), now)
+        elif answer.maybe_late:
+            if not (self._contests.current(connection, resume.session) and self.migrations.insist(migration, now)):
+                self._send(connection, Wait(resume.ticket, reason=MAYBE_LATE))
         elif answer.left:
             self._follow(migration, (migration.cell, answer.touched), answer.left, now)
         elif answer.untaken and migration.after:
