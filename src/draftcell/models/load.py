@@ -46,9 +46,10 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
 
         return PluginVerifier(settings, clock)
     model = load_model(settings.name, settings.threads, exact=True, context_tokens=settings.context_tokens)
+    from draftcell.models.real.local import LocalBackend
     from draftcell.models.real.verifier import RealVerifier
 
-    return RealVerifier(model, settings, clock)
+    return RealVerifier(LocalBackend(model, settings), clock)
 
 
 async def load_tried_verifier(settings: ModelSettings, clock: Clock) -> Verifier:

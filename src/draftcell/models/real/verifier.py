@@ -6,54 +6,67 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Protocol
 
 from msgspec.structs import replace
 
-from draftcell.models.base import NO_LIMIT, UNVETTED, Job, Part, RequestReader, Verified
+from draftcell.models.base import UNVETTED, Job, Part, RequestReader, Verified
 from draftcell.models.memo import Memo, digest
-from draftcell.models.real.batches import run_batch
-from draftcell.models.real.cache import KvCache
 from draftcell.models.real.choice import Chooser
 from draftcell.models.real.grammars import NoAnswerError
 from draftcell.models.real.markers import ESCAPE
-from draftcell.models.real.model import PASS_TOKENS, Model
 from draftcell.models.real.prompts import Prompt, split_prompt
+from draftcell.models.real.tokenizer import RealText
 from draftcell.models.text import Text
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Decoding, Request
-from draftcell.settings import ModelSettings
 
-PATIENCE_S = 0.7
-SLOW_PATIENCE_S = 4.0  # a pass that is only slow ends sooner than a successor could prefill every session again
-STILL_S = 0.5
 COSTLY_KEPT = 256
 TYPICAL_GRAMMAR_S = 0.02  # for one check
 SHORT_CHARS = 8192  # tokenised in 4 ms, which is less than a wait for the next tick
 BAD_GRAMMAR = "grammar is not supported as it is: {}"
 
 
+class Backend(Protocol):
+    """What holds a model's weights and its KV cache. Its methods block, and are called on its `thread`."""
+
+    text: RealText
+    thread: ThreadPoolExecutor
+    vocabulary: int
+    fingerprint: str  # this and the rest are as a `Verifier` has them
+    context_tokens: int
+    max_batch: int
+    max_batch_tokens: int
+    cache_tokens: int
+    cache_sequences: int
+
+    @property
+    def patience_s(self) -> float: ...
+
+    def run(self, chooser: Chooser, jobs: list[tuple[Job, Prompt]]) -> Verified:
+        """One batch. The caller fills in its times."""
+
+    def drop(self, key: bytes) -> None: ...
+
+
 class RealVerifier(RequestReader):
-    """Owns a KV cache, and runs the batches that it is given on the model's thread, in order. It decides nothing."""
+    """Reads requests, and runs the batches that it is given on its backend's thread, in order. It decides nothing."""
 
     obeys = frozenset(Decoding.__struct_fields__)
-    cache_sequences = NO_LIMIT
 
-    def __init__(self, model: Model, settings: ModelSettings, clock: Clock) -> None:
-        self.max_batch = settings.max_batch
-        self.max_batch_tokens = settings.max_batch_tokens or max(PASS_TOKENS, 2 * self.max_batch)
-        self.cache_tokens = settings.cache_tokens or max(settings.cache_mb * 2**20 // model.slot_bytes, 1)
+    def __init__(self, model: Backend, clock: Clock) -> None:
+        self.max_batch = model.max_batch
+        self.max_batch_tokens = model.max_batch_tokens
+        self.cache_tokens = model.cache_tokens
+        self.cache_sequences = model.cache_sequences
         self.context_tokens = model.context_tokens
         self.tokenizer = model.text.tokenizer
         self.text: Text = model.text
-        self.fingerprint = (
-            f"weights {model.digest[:12]}, tokenizer {model.text.digest[:12]}, "
-            f"context {self.context_tokens}, arithmetic {model.arithmetic[:12]}"
-        )
+        self.fingerprint = model.fingerprint
         self._model = model
         self._clock = clock
         self._loop = asyncio.get_running_loop()
-        self._cache = self._empty_cache()
         self._chooser = Chooser(model.text, model.vocabulary, exact=True)
         self._chooser.grammars.orders()  # so that the first grammar need not wait for it
         self._prompt = Memo(partial(split_prompt, model.text), 2 * MAX_SEATS)
@@ -64,7 +77,7 @@ class RealVerifier(RequestReader):
 
     @property
     def patience_s(self) -> float:
-        return SLOW_PATIENCE_S if time.monotonic() - self._model.moved_at < STILL_S else PATIENCE_S
+        return self._model.patience_s
 
     def objection(self, request: Request) -> str:
         prompt = self._prompt(request)
@@ -120,26 +133,19 @@ class RealVerifier(RequestReader):
     def forget(self, session: bytes) -> None:
         self._model.thread.submit(self._drop, session)
 
-    def _empty_cache(self) -> KvCache:
-        return KvCache(self.cache_tokens + self.max_batch_tokens)
-
     def _drop(self, key: bytes) -> None:
         self._chooser.forget(key)
-        self._cache.drop(key)
-        self._cache.settle()
+        self._model.drop(key)
 
     def _verify(self, jobs: list[tuple[Job, Prompt]]) -> tuple[Verified, list[Request]]:
         """With the requests whose grammars will give no more tokens."""
         start = self._clock.time()
-        try:
-            verdicts = run_batch(self._model, self._cache, self._chooser, jobs)
-        except BaseException:
-            self._cache = self._empty_cache()  # the old one lists slots that the pass never filled
-            raise
+        verified = self._model.run(self._chooser, jobs)
+        verdicts = verified.verdicts
         empty = [job for (job, _), verdict in zip(jobs, verdicts, strict=True) if job.check and not verdict.tokens]
         typical = not empty and all(verdict.spent_s < TYPICAL_GRAMMAR_S for verdict in verdicts)
         costly = [job.request for job in empty if self._chooser.matches[job.session].costly]
-        return Verified(verdicts, start, self._clock.time(), typical, self._cache.tokens), costly
+        return replace(verified, start=start, end=self._clock.time(), typical=verified.typical and typical), costly
 
 
 def _snapshot(job: Job) -> Job:
