@@ -76,6 +76,5 @@ One traced phone had an unfinished reply, and why that one was left out was neve
 With a shaper that answers in 1.5 s, a rider who moved in had no share for 1.9 s. A resume waits only 1 s for the shaper, and 3 s is left to try.
 In two runs of two, a shaper that took 3 s failed each primary but passed the standbys' probes, so three cells made 13 handovers in a minute. Nobody was late.
 
-A primary gives its shaper 2.5 s, and a probe gives it 4 s. `tests/sim/test_slow_shaper.py` reaches epoch 8 in a minute, and is expected to fail.
-With probes that fail after 2 s it passed, as did the tests near it. Time ran out before that change could be merged.
-Time ran out before the longer wait for a resume was tried, and that case has no test of its own.
+A primary gave its shaper 2.5 s, and a probe gave it 4 s, so `tests/sim/test_slow_shaper.py` reached epoch 8 in a minute. A probe now fails after 2 s, which is sooner than a primary gives up, and the cell stays in epoch 1.
+The longer wait for a resume was not tried, and that case has no test of its own.

@@ -1,6 +1,5 @@
 """A shaper that answers every message, but late."""
 
-import pytest
 from simulated import running
 
 from draftcell.lab.shaper.uplink import Uplink
@@ -12,7 +11,6 @@ def slow_down(monkeypatch, sim, answer_s):
     monkeypatch.setattr(Uplink, "when_in_force", lambda _, callback: sim.world.after(answer_s, lambda: callback("")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admitted-phones-with-no-share.md")
 def test_a_cell_stays_where_it_is_if_its_shaper_is_too_slow_for_every_server(monkeypatch):
     sim = running(LONG | {"count": 2})
     slow_down(monkeypatch, sim, 3.0)

@@ -8,8 +8,13 @@ from draftcell.ports import Link, Network, Records
 from draftcell.protocol.peer import PreVote
 from draftcell.protocol.phone import encode
 from draftcell.protocol.shaper import Shares
-from draftcell.replication.timing import PROBE_EVERY_S
+from draftcell.replication.timing import ANSWER_S, PROBE_EVERY_S
 from draftcell.settings import Fleet
+from draftcell.uplink.shares import ANSWER_WITHIN_S
+
+SHAPER_WITHIN_S = (
+    ANSWER_WITHIN_S - ANSWER_S
+)  # less than a primary allows, so that a standby which passes would do better
 
 
 class ShaperProbe:
@@ -37,15 +42,16 @@ class Probes:
         self.shapers: dict[int, ShaperProbe] = {}
         self._network = network
         self._records = records
-        self._due_at = -inf
+        self._began_at = -inf
         self._probing = False
 
     def tick(self, now: float, cells: Mapping[int, Cell], fleet: Fleet) -> None:
-        if now < self._due_at:
+        if now > self._began_at + SHAPER_WITHIN_S:
+            for probe in self.shapers.values():
+                probe.closed("no answer in time")
+        if now < self._began_at + PROBE_EVERY_S:
             return
-        self._due_at, before, self.shapers = now + PROBE_EVERY_S, self.shapers, {}
-        for probe in before.values():
-            probe.closed("no answer in time")
+        self._began_at, before, self.shapers = now, self.shapers, {}
         for number, cell in cells.items():
             context, record = cell.context, cell.replica.record
             if cell.service is None and record is not None and context.me in record.standbys:
