@@ -486,4 +486,5 @@ class Node:
 
 def _running(cell: Cell) -> Iterator[Session]:
     table = cell.context.copy.table
-    return (each for each in table.sessions.values() if not each.finish and table.age_s(each.touched) <= SEAT_KEPT_S)
+    unfinished = (each for each in table.sessions.values() if not (each.finish or each.lost_a_merge))
+    return (each for each in unfinished if table.age_s(each.touched) <= SEAT_KEPT_S)
