@@ -4,7 +4,6 @@ import pytest
 from simulated import flowing, running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stalling-primary-with-hung-standbys.md")
 @pytest.mark.parametrize("lend", [False, True])
 @pytest.mark.parametrize("servers", [3, 4])
 def test_the_cell_goes_back_to_the_one_that_stalls_and_stays(servers, lend):

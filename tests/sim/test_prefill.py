@@ -642,10 +642,7 @@ def test_a_primary_that_wakes_during_a_claim_shows_no_token_that_it_cannot_follo
     sim.conclude()
 
 
-STRANDED = pytest.mark.xfail(strict=True, reason="a standby takes the cell and keeps it, though its verifier has hung")
-
-
-@pytest.mark.parametrize("may_claim", [False, pytest.param(True, marks=STRANDED)])
+@pytest.mark.parametrize("may_claim", [False, True])
 def test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens(may_claim):
     sim = shared(still_cold)
     sessions = service(sim).scheduler.running

@@ -158,8 +158,8 @@ class Cell:
         runner = resources.loop.runner
         stalls, disk_s = resources.stalls, self.context.copy.stalled_s(now)
         leads = not resources.disk_only
-        healthy = (runner.measured or not leads) and not (runner.hung(now) or self.unreached or stalls.stalling)
-        healthy = healthy and disk_s < rule.STALLED_S
+        sound = (runner.measured or not leads) and not self.unreached and disk_s < rule.STALLED_S
+        healthy, hung = sound and not (runner.hung(now) or stalls.stalling), resources.hung(now)
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
         primary = self.replica.record.primary if self.replica.record else None
         others = [cell for cell in self._cells.values() if cell is not self and cell.taking(missed=primary)]
@@ -171,7 +171,9 @@ class Cell:
         cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
         unfit, leaving = resources.stuck and self.service is None, resources.stuck and self.service is not None
         move = now < self.unshaped_at + rule.UNSHAPED_S, self._resume_cost.rider_s * len(self.connections)
-        return Condition(healthy and not unfit, resources.draining or leaving, *load, leads, *settings, *cpu, *move)
+        limping = sound and leads and stalls.stalling and not (hung or unfit)
+        healthy, draining = healthy and not unfit, resources.draining or leaving
+        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping)
 
     def _inheriting(self) -> bool:
         taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))

@@ -251,6 +251,8 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     turns_s: Count = 0  # that its process has the CPU for
     unshaped: bool = False  # the cell's shaper has lately failed to answer it
     resumes_s: Seconds = 0.0  # of CPU, that it would take to resume those phones
+    hung: bool = False  # its verifier
+    limping: bool = False  # it is unhealthy only because its process keeps stalling
 
     @property
     def retention(self) -> Retention:

@@ -286,6 +286,8 @@ def _outranked(poll: Poll, record: Record) -> str:
     best = min(heirs, key=lambda member: heirs[member].rank(phones))
     if best != poll.me and poll.waited_s < (LATE_S if own.willing else ABSENT_S):
         return f"{best.name} is better placed to take over"
+    if own.hung and poll.waited_s < ABSENT_S:
+        return f"{record.primary.name} may only have stalled, and this server's verifier has hung"
     unheard = poll.silent([member.name for member in record.heirs])
     if unheard and own.cold and poll.waited_s < LATE_S:
         return f"{unheard[0]} may have the sessions' text cached"

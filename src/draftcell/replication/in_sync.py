@@ -28,6 +28,7 @@ class InSyncSet:
         self.joining: list[Member] = []  # awaited so that they can be listed
         self.fed: set[str] = set()  # they are sent sessions; any others are followed only if they are to be merged
         self.to_merge: list[str] = []
+        self.last_resorts: list[str] = []  # they keep stalling, but no other server could check a token
         self._context = context
         self._answering: list[Follower] = []
         self._confirming: list[Follower] = []
@@ -85,6 +86,7 @@ class InSyncSet:
         )
         if ailing and hopeful[context.standbys :] and not context.condition().willing:
             hopeful.sort(key=lambda follower: follower.name in self.late or follower.ailing)  # one must take the cell
+        hopeful.sort(key=lambda follower: follower.name not in self.last_resorts)
         leaving.sort(key=lambda follower: follower.stalled)
         # Without any standby the cell would stop, so a draining one must do until another answers.
         self.preferred = [follower.name for follower in hopeful[: context.standbys] or leaving[:1]]
@@ -141,8 +143,11 @@ class InSyncSet:
         # Where even the quickest is slow, they overtake each other by as much.
         behind_s = max(LATE_S, now - freshest - nearest_s)
         lag_s = min((f.condition.lag_s for f in followers if f.condition and f.stage != Stage.CALLING), default=0.0)
+        self.last_resorts = self._last_resorts(now)
 
         def late(follower: Follower) -> bool:
+            if follower.name in self.last_resorts:
+                return False
             if follower.lost_at is not None:
                 return freshest > follower.lost_at
             if now < follower.absent_at + ABSENT_S and follower.ailing:
@@ -157,9 +162,16 @@ class InSyncSet:
         for follower in followers:
             if follower.starved or (follower.late_at == now and follower.confirming):
                 follower.probation.faltered(now)
-        self._unsteady = [
-            follower.name for follower in followers if follower.ailing and now - follower.late_at < GIVE_UP_S
-        ]
+        unsteady = (each.name for each in followers if each.ailing and now - each.late_at < GIVE_UP_S)
+        self._unsteady = [name for name in unsteady if name not in self.last_resorts]
+
+    def _last_resorts(self, now: float) -> list[str]:
+        """A primary whose verifier has hung waits through their stalls, since only a listed server can relieve it."""
+        heard = (each for each in self.followers.values() if each.lost_at is None and now < each.heard_at + FRESH_S)
+        said = {each.name: each.condition for each in heard if each.condition and each.condition.leads}
+        limping = [name for name, condition in said.items() if condition.limping]
+        stranded = limping and all(each.hung or each.limping for each in said.values())
+        return limping if stranded and self._context.condition().hung else []
 
     def _answering_at(self, site: tuple[str, ...], now: float) -> list[str]:
         """The fittest first. A drained one answers each call, but gets no further until it is sent sessions."""

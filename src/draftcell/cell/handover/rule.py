@@ -116,7 +116,9 @@ def quicker(own: Plight, successor: Condition) -> bool:
 
 
 def lagging(own: Plight, successor: Condition) -> bool:
-    return failing(own) and better(own.lag_s, successor.lag_s) and quicker(own, successor)
+    """One that limps is a successor only to a hung verifier, and once that has stopped the cell any lag is better."""
+    last_resort = successor.limping and own.delay_s > TOO_LONG_S
+    return last_resort or (failing(own) and better(own.lag_s, successor.lag_s) and quicker(own, successor))
 
 
 def relieves(own: Plight, successor: Condition) -> bool:

@@ -112,6 +112,7 @@ class Successors:
             each.gaps_s.append(each.gap_now_s(plight.load.batch_s, brief=True))
         home = self._context.candidates[0]
         fit = [s for s in self.listed if s.follower.confirming and s.condition.healthy and s.name not in in_sync.late]
+        fit = fit or [s for s in self.listed if s.follower.confirming and s.name in in_sync.last_resorts]
         return sorted(fit, key=lambda s: (s.passed_over_at, s.condition.rank(plight.sessions, s.name == home)))
 
     def prepared(self, name: str, answer: Prepared, now: float) -> None:
