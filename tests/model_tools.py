@@ -55,10 +55,10 @@ class Bench:
 
         return self.runner.run(verify())
 
-    def vet(self, request):
+    def vet(self, request, context_tokens=0):
         async def vet():
             done = asyncio.get_running_loop().create_future()
-            self.verifier.vet(request, lambda reason, seconds: done.set_result(reason))
+            self.verifier.vet(request, lambda reason, seconds: done.set_result(reason), context_tokens)
             return await done
 
         return self.runner.run(vet())

@@ -9,17 +9,13 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A text that lost a merge is still prefilled](lost-text-was-warmed.md) | open | `chaos` |
 | [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | open | a tester of the operator's tools |
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | open | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | partly fixed | the model of three cells, and a tester of the core |
-| [An idle seat renewed a finished reply](idle-seat-renews-a-finished-reply.md) | open | `chaos`, in seed 102000566 of `wavering` at 957b61d8 |
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | partly fixed | a tester of the operator's tools |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
-| [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | open | a tester of the clients |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | open | a tester of the operator's tools |
-| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | open | the test suite, in the simulator |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
 | [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | partly fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
@@ -66,6 +62,10 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
 | [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | fixed | a tester of the clients |
+| [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | fixed | a tester of the clients |
+| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | fixed | the test suite, in the simulator |
+| [A text that lost a merge is still prefilled](lost-text-was-warmed.md) | fixed | `chaos` |
+| [An idle seat renewed a finished reply](idle-seat-renews-a-finished-reply.md) | fixed | `chaos`, in seed 102000566 of `wavering` at 957b61d8 |
 | [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | fixed | a tester of the clients |
 | [A gateway gives the old weights' text if the new ones have the same name](new-weights-under-the-same-name.md) | fixed | a tester of the clients |
 | [The live page ranked a cell that was away from home with any that had a note](away-cell-was-not-listed-first.md) | fixed | the full CI |

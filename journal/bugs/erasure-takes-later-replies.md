@@ -50,15 +50,18 @@ My first form (a7940a5a) went by the session's id on every copy, and a tester of
 So other copies now go by the hash of a finished text. A primary goes by id only in its own term, takes the older age at a move, and forgets the age when it merges another copy.
 The same tester saw ages forgotten at the store's first answer, before its erasures had been read. They are now kept until then.
 
+## A primary that had been replaced
+
+The tester also had a primary that was cut off and replaced spare its 10 tokens, while its successor erased all 120. Once the cut healed, the cell served the 10 as the whole reply.
+The first answer was to spare by id only if a write of the last 0.3 s had been confirmed. That rested on time: a script that cut the primary off 0.1 s before it heard of the erasure still left 13 tokens of 95.
+
+Now a primary drops an unfinished reply like any other, and brings it back once its next write has been saved. That write proves that it had no successor, and any later one has the erasure.
+The phone is told to resume, which costs it one round trip. Sparing no unfinished reply would have been simpler, and would take every running reply at the end of a plain outage.
+
 ## What is left
 
 An unfinished reply is still taken if its primary has changed. A standby cannot tell that its copy is whole, and the others may already have dropped theirs.
 It could keep the text unserved until a census had compared it with notes of what the others dropped. That was not built.
-
-The tester also had a primary that was cut off and replaced spare its 10 tokens, while its successor erased all 120. A primary now spares by id only if a write of the last 0.3 s, and a round trip, has been confirmed.
-That rests on time. A successor that shows a token sooner, as it might if the links close, can still leave a short copy, and so can a last token that the old primary alone has saved. A sound engine then gives the same text again, and one that wavers does not.
-Sparing no unfinished reply would close the first of those, and take every running reply at the end of a plain outage. The second has no test.
-For the first, a script cuts a primary off 0.1 s before it hears of the erasure. Its successor shows 95 tokens, hears of the erasure some seconds later, and drops them. Once the cut heals, the cell holds the old primary's 13 as the whole reply so far. So it is the cut that must fall within the 0.3 s, and the takeover may come later.
 
 ## Where no fix is possible
 
@@ -74,4 +77,4 @@ A copy that has been handed to another cell is never spared, so a rider whose mo
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 
-The tests of an unfinished reply, of a power cut and of the short copy are expected to fail.
+The tests of an unfinished reply and of a power cut are expected to fail.

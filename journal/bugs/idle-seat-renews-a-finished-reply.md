@@ -1,6 +1,6 @@
 # An idle seat renewed a finished reply
 
-State: open
+State: fixed
 
 Found by: `chaos`, in seed 102000566 of `wavering` at 957b61d8
 
@@ -14,14 +14,16 @@ It is only partly traced. A seat whose phone was silent or gone still had the se
 
 A script shows one way. The seats' clock stands still while a crowd is silent, for up to half a retention since any phone was heard (`Seats.tick`). So one word from another phone stops it again, and the seats outlast a short retention.
 
-## What was tried
+## The fix
 
-No fix, as time ran out. One to try is to limit the whole time for which the clock stands still for each seat.
+An idle seat never stamps a finished reply (`touch_seated`). However long the seat lasts, it then cannot renew text that nobody has asked for. It still keeps an unfinished reply, whose phone may be in a tunnel.
+
+The first idea was to limit the whole time for which a seat's clock stands still. That passed the script too, but it mends only the one way that was traced for a seat to last.
 
 ## The test
 
-Later changes have shifted that seed's run. The script is the test of a crowd that has gone in `tests/sim/test_expiry_by_line.py`, and is expected to fail. With a retention of 15 s, the text is still there after 27 s. It is gone if no other phone speaks.
+Later changes have shifted that seed's run. The script is the test of a crowd that has gone in `tests/sim/test_expiry_by_line.py`. Without the fix and with a retention of 15 s, the text is still there after 27 s.
 
 ## What it cost
 
-Nothing, since there is no fix yet.
+A phone that missed its last ack, and is then away for a whole retention, finds its reply expired although its seat was kept.

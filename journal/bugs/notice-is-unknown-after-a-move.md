@@ -15,7 +15,7 @@ A phone with no drafter is not sent the notice's text, so it sends a mark, which
 ## The fix
 
 A version is now the notice's hash and its cell's number, so neither client had to change. A notice is saved as a session is, so the new cell fetches it as it would a rider's reply. It keeps the last 32 in memory, which serves a whole train, and saves none.
-The text is then the rider's own, and is prefilled as such. If the old cell does not answer in about a second, the phone still gets `unknown_notice`, since asking with the new station's notice beats waiting.
+The text is then the rider's own, and is prefilled as such. If the old cell does not answer in about a second, the request is refused with a time to retry. At first it got `unknown_notice`, so that the app would ask with the new station's notice. But that told the app that a notice had expired when it had not.
 
 Putting the new station's notice in its place would have been simpler, but would change a request that the app has already made.
 

@@ -62,6 +62,8 @@ def test_sampling_follows_the_distribution_at_the_temperature():
 def test_prompt_and_reply_must_fit_the_context(runner, tiny_model):
     bench = Bench(runner, tiny_model, context_tokens=32)
     assert "has 32 tokens, and prompt and reply must fit in 32" in bench.verifier.objection(Request("x" * 31, 0, 5))
+    assert "must fit in 32" in bench.vet(Request("x" * 31, 0, 5))
+    assert bench.vet(Request("x" * 31, 0, 5), context_tokens=64) == ""
     session = Session(Request("x" * 28, 0, 500))
     assert not bench.verifier.objection(session.request)
     bench.finish([session], lambda _: [5] * 64)

@@ -112,7 +112,7 @@ def test_a_dear_grammar_does_not_hold_back_a_resume_that_needs_a_new_seat(dear):
 
 
 def test_a_request_that_was_dear_to_vet_does_not_hold_back_its_own_resume(monkeypatch):
-    monkeypatch.setattr(Accelerator, "vet", lambda verifier, request, done: done("", request.prompt == "dear"))
+    monkeypatch.setattr(Accelerator, "vet", lambda verifier, request, done, _: done("", request.prompt == "dear"))
     probe, request = Probe(sim := running(2)), wire.Request("dear", 2**40, 3000)
     probe.ask(request)
     probe.link.close()

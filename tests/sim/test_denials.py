@@ -58,7 +58,7 @@ def test_a_link_that_waits_in_the_lobby_while_its_name_is_revoked_is_not_let_in(
 
 def test_an_ask_whose_token_expires_while_it_waits_starts_no_reply(monkeypatch):
     vetted, sim = [], running(2, for_s=3)
-    monkeypatch.setattr(sim.primary().node.resources.verifier, "vet", lambda request, done: vetted.append(done))
+    monkeypatch.setattr(sim.primary().node.resources.verifier, "vet", lambda request, done, _: vetted.append(done))
     (probe := Probe(sim)).send(wire.Ask(1, LONG))
     sim.run_for(0.2)
     (link,) = sim.primary().node.cells[0].connections["probe"]

@@ -495,10 +495,7 @@ def test_no_write_holds_every_session_of_a_line_that_was_closed_elsewhere(monkey
     assert max(sizes) < riders <= sum(sizes)
 
 
-IDLE_SEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="idle-seat-renews-a-finished-reply.md")
-
-
-@pytest.mark.parametrize("speaks", [False, pytest.param(True, marks=IDLE_SEAT)])
+@pytest.mark.parametrize("speaks", [False, True])
 def test_the_finished_replies_of_a_crowd_that_has_gone_expire_whether_or_not_another_phone_speaks(speaks):
     sim = running(QUIET, retention_s=15)
     crowd = [Probe(sim, name=f"rider{n}") for n in range(8)]

@@ -56,8 +56,14 @@ def test_a_running_reply_goes_on_whichever_server_hears_first(first):
     for name in sim.machines.keys() - {first}:
         sim.store.cut_off(name)
     heal()
+    for _ in range(100):
+        if probe.all(wire.Wait):
+            probe.resume(request, len(probe.tokens()))
+            break
+        probe.send(wire.Alive())
+        sim.run_for(0.1)
     probe.finish()
-    assert holders(sim, EARLIER) == []
+    assert holders(sim, EARLIER) == probe.all(wire.Error) == []
     assert probe.tokens() == target(request) and len(holders(sim, request)) >= 3
 
 
@@ -204,10 +210,7 @@ def test_a_primary_that_may_have_been_replaced_does_not_spare_the_start_of_a_rep
     assert old.node.copies[0].table.get(name) is None
 
 
-SHORT_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
-
-
-@pytest.mark.parametrize("cut_for_s", [pytest.param(0.1, marks=SHORT_COPY), 0.5])
+@pytest.mark.parametrize("cut_for_s", [0.1, 0.5])
 def test_a_primary_that_hears_of_an_erasure_just_after_a_cut_leaves_no_short_copy(cut_for_s):
     sim = running(QUIET, servers=4, for_s=4)
     old, erased_at = sim.primary(), sim.world.now - 20

@@ -121,7 +121,7 @@ def test_so_does_a_restarted_apps_after_a_power_cut(monkeypatch):
     assert answer(App(sim), blocks) == first != []
 
 
-def test_one_whose_reply_has_moved_here_waits_for_that_cell_and_a_new_one_does_not(monkeypatch):
+def test_with_no_copy_of_the_notice_a_request_is_told_to_try_again_whether_it_is_new_or_has_moved_here(monkeypatch):
     sim = fleet(CACHED, *({"cell": cell, "count": 1, "join_s": 900} for cell in range(2)))
     request = replace(LONG, prompt=f"{NOTICE_MARK}{publish(sim, CLOSED, cell=1).version}{1:08x} Lifts?")
     session, moved = Probe(sim, cell=1).ask(request), Probe(sim)
@@ -129,9 +129,9 @@ def test_one_whose_reply_has_moved_here_waits_for_that_cell_and_a_new_one_does_n
     moved.wait_for(Admit)
     moved.send(Leave())
     silence(monkeypatch)
-    for prompt, kind in (request.prompt.replace("Lifts", "Stairs"), Error), (request.prompt, Refuse):
+    for prompt in request.prompt.replace("Lifts", "Stairs"), request.prompt:
         (again := Probe(sim)).send(Ask(2, replace(request, prompt=prompt)))
-        assert isinstance(again.wait_for(Error | Refuse), kind)
+        assert isinstance(again.wait_for(Error | Refuse), Refuse)
 
 
 def test_a_notice_is_fetched_through_a_standby_if_the_two_primaries_are_cut_apart():

@@ -16,7 +16,7 @@ def held(monkeypatch):
     """The answers that the verifier still owes, for requests whose prompt is "slow"."""
     owed = []
 
-    def vet(verifier, request, done):
+    def vet(verifier, request, done, context_tokens=0):
         return owed.append(done) if request.prompt == "slow" else done("", 0.0)
 
     monkeypatch.setattr(Accelerator, "vet", vet)

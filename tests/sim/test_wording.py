@@ -113,17 +113,14 @@ def test_a_question_that_is_repeated_at_a_pilots_station_is_told_of_the_pilot(tr
     assert isinstance(again.wait_for(wire.Admit | wire.Error), wire.OtherModel)
 
 
-OWN_CONTEXT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="primary-vets-with-its-own-model.md")
-
-
-@pytest.mark.parametrize("cell", [0, pytest.param(2, marks=OWN_CONTEXT)], ids=["runs it", "borrows it"])
+@pytest.mark.parametrize("cell", [0, 2], ids=["runs it", "borrows it"])
 def test_a_primary_takes_a_prompt_that_fits_the_pilots_longer_context(monkeypatch, cell):
-    def objection(self, request):
-        tokens = sum(part.tokens for part in self.parts(b"", request))
-        return f"{tokens} tokens must fit in {self.context_tokens}" if tokens >= self.context_tokens else ""
+    def vet(self, request, done, context_tokens=0):
+        tokens, most = sum(part.tokens for part in self.parts(b"", request)), context_tokens or self.context_tokens
+        done(f"{tokens} tokens must fit in {most}" if tokens >= most else "", 0.0)
 
     monkeypatch.setattr(Accelerator, "context_tokens", property(lambda self: 1024 if self.seed == NEW else 512))
-    monkeypatch.setattr(Accelerator, "objection", objection)
+    monkeypatch.setattr(Accelerator, "vet", vet)
     sim = started()
     switching.switch(sim, sim.fleet.model, PilotSettings(stations=("s0", "s2"), servers=("s0", "s1"), model=new(sim)))
     sim.settle()

@@ -84,10 +84,11 @@ class RequestReader(Protocol):
     def objection(self, request: Request) -> str:
         """Why this model cannot answer the request, as far as it knows without delay; or nothing."""
 
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+    def vet(self, request: Request, done: Callable[[str, float], object], context_tokens: int = 0) -> None:
         """Give `done` the whole objection to a new request, and the seconds that finding it took.
 
-        Work that has no small bound is done elsewhere, so `done` may come at once or later.
+        Work that has no small bound is done elsewhere, so `done` may come at once or later. Where another engine
+        will answer the request, `context_tokens` is that engine's, and the prompt's length is judged by it.
         """
         done(self.objection(request), 0.0)
 

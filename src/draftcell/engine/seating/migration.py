@@ -79,6 +79,10 @@ class Migrations:
         """The other cell that last served it, if one did."""
         return None if resume.from_cell == self.cell else resume.from_cell
 
+    def knows(self, cell: int) -> bool:
+        """Whether any server may hold that cell."""
+        return bool(self._holders(cell))
+
     def fetch(self, migration: Migration, now: float) -> bool:
         """From the cell that its request names. Like the next three, it is False if there is no such cell to ask."""
         origin = self.origin(migration.resume)

@@ -22,7 +22,7 @@ from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.starts import Starts
 from draftcell.engine.seating.trail import Fate
 from draftcell.engine.seating.vetting import Vetting
-from draftcell.models.base import UNVETTED
+from draftcell.models.base import NO_LIMIT, UNVETTED
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Behind, Departure, Fetched, Head, Piece
@@ -49,6 +49,7 @@ from draftcell.sessions.table import session_of
 
 ERASED = "an operator has erased this phone's sessions"
 OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot go on; ask again"
+SPARED = "this session began after an erasure, and has been kept; resume it"
 OTHER_CELL = "another cell has asked for this session; resume it if the phone is still here"
 MAYBE_LATE = "two cells have different texts for this session; resume it again if the phone is still here"
 EXPIRING = "the cell is about to drop its expired sessions"
@@ -86,7 +87,7 @@ class SessionManager:
         self._doubt = scheduler.primary.doubt
         self._outsiders = scheduler.primary.outsiders
         self.migrations = migrations
-        self._births = Births(scheduler, migrations.clock)
+        self._births = Births(scheduler)
         self._contests = Contests()
         self._holds = Holds()
         self._composer = composer
@@ -210,12 +211,15 @@ class SessionManager:
                 self._free_silent(seat, now)
 
     def _do_without_notice(self, migration: Migration, ask: Ask, now: float) -> None:
-        """Its cell is silent. With no copy a new request fails, and one whose reply may have moved here waits."""
+        """The notice's cell is silent, so use this cell's copy. With none, the phone is told to try again.
+
+        Only a cell that the fleet lacks is given up, and then only for a request that can have no reply here.
+        """
         connection, has_copy = migration.connection, self.board.has_copy(migration.resume.session)
-        charge = partial(connection.account.charge, now=now)
+        in_fleet, charge = self.migrations.knows(migration.cell), partial(connection.account.charge, now=now)
         if not (has_copy or migration.detour):
             self.migrations.fetch(migration, now)
-        elif has_copy or not self._composer.may_have(connection.phone, ask.request, charge):
+        elif has_copy or not (in_fleet or self._composer.may_have(connection.phone, ask.request, charge)):
             self.board.make_do(migration.fetched)
             self._ask(connection, ask, now, fetched=migration.fetched)
         else:
@@ -276,16 +280,23 @@ class SessionManager:
             self._scheduler.forget(seat, now)
 
     def touch_seated(self, mark: int) -> None:
-        """A seat is not being served if no phone is heard or its own has gone. It then only keeps off expiry."""
+        """Stamp the sessions that are in use, so that they do not expire.
+
+        A seat is idle if no phone is heard or its own has gone. It then only keeps an unfinished reply from expiring.
+        It never stamps a finished one, which nobody may ever ask for again.
+        """
         for seat in self._seats.by_phone.values():
-            since = mark if self._seats.silent or seat.connection is None else self._table.clock - LIVE_S
-            if seat.session is not None and not since <= seat.session.touched <= self._table.clock:
-                self._scheduler.touch(seat.session)
+            session, idle = seat.session, self._seats.silent or seat.connection is None
+            if session is None or (idle and session.finish):
+                continue
+            since = mark if idle else self._table.clock - LIVE_S
+            if not since <= session.touched <= self._table.clock:
+                self._scheduler.touch(session)
         self.flush()
 
     def erasing(self, owners: set[bytes], now: float) -> None:
         """Erased sessions are about to be dropped, so stop serving them, and write whatever is waiting."""
-        self._births.spare(owners)
+        returning = self._births.spare(owners)
         for link in [link for link, (request, _) in self._holds.requests.items() if isinstance(request, Ask)]:
             self._withdraw(link)  # another try would save its prompt anew. A phone that still wants it asks again.
         self.migrations.call_off_asks()
@@ -294,7 +305,11 @@ class SessionManager:
         for seat in list(self._seats.by_phone.values()):
             if seat.session is not None and self._table.erased(seat.phone, seat.session):
                 if seat.connection is not None and (seat.running or seat.state is STARTING):
-                    self._scheduler.outbox.post(seat.connection, Error(seat.ticket, "unknown_session", ERASED))
+                    answer: Error | Wait = Error(seat.ticket, "unknown_session", ERASED)
+                    if seat.session.id in returning:
+                        self._scheduler.admit(seat.connection, seat.ticket, seat.session)  # or it may never resume
+                        answer = Wait(seat.ticket, reason=SPARED)
+                    self._scheduler.outbox.post(seat.connection, answer)
                 self._free(seat, now)
         self.flush()
 
@@ -572,10 +587,9 @@ class SessionManager:
         self._seat(connection, resume, session, now, new=True)
 
     def _unfit(self, engine: Engine, request: Request) -> str:
-        """This server's verifier has looked the request over. Another engine may have other limits."""
-        verifier = self._scheduler.verifier
-        if engine.context_tokens < verifier.context_tokens:
-            tokens = sum(part.tokens for part in verifier.parts(b"", request.laid_out()))
+        """Why that engine cannot answer the request, which may have been vetted while another was chosen."""
+        if engine.context_tokens < NO_LIMIT:
+            tokens = sum(part.tokens for part in self._scheduler.verifier.parts(b"", request.laid_out()))
             if tokens >= engine.context_tokens:
                 return f"{TOO_LONG} {tokens} tokens, and prompt and reply must fit in {engine.context_tokens}"
         return unobeyed(request, engine.obeys)
@@ -634,7 +648,9 @@ class SessionManager:
                 self._send(connection, self._engines.describe(engine, ticket))
                 return False
             engine = None
-        engine_id = engine.identity if engine and not self._unfit(engine, request) else session.engine
+        engine_id = session.engine
+        if engine and engine.identity != engine_id and not self._unfit(engine, request):
+            engine_id = engine.identity
         if not readable(engine_id, connection.tokenizer):
             self._scheduler.outbox.post(connection, Error(ticket, "bad_request", OTHER_MODEL))
             return False

@@ -24,10 +24,11 @@ class Vetting:
             self._finished.append((connection, ask, request, reason, seconds))
 
         self.asks[connection], connection.account.vetting = ask, True
-        if reason := objection(request) or unobeyed(request, (engine or self._verifier).obeys):
+        answering = engine or self._verifier
+        if reason := objection(request) or unobeyed(request, answering.obeys):
             done(reason, 0.0)
         else:
-            self._verifier.vet(request.laid_out(), done)
+            self._verifier.vet(request.laid_out(), done, answering.context_tokens)
 
     def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
         """Each with the objection to it, if any."""

@@ -102,13 +102,13 @@ class PluginVerifier(RequestReader):
     def objection(self, request: Request) -> str:
         return self._read(request, lambda: self._objection(request))
 
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+    def vet(self, request: Request, done: Callable[[str, float], object], context_tokens: int = 0) -> None:
         """In a process of its own, so a request that hangs the reading delays only other new requests."""
         grammar = bool(request.decoding and request.decoding.grammar)
         reader, thread = self._vetter("grammars" if grammar else "new")
 
         def objection() -> str:
-            reason, split = reader.call(reading.first_read, request, self.context_tokens)
+            reason, split = reader.call(reading.first_read, request, context_tokens or self.context_tokens)
             if not reason:
                 self._splits.keep(request, split)
             if reason or not grammar:

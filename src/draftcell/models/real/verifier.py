@@ -80,9 +80,12 @@ class RealVerifier(RequestReader):
         return self._model.patience_s
 
     def objection(self, request: Request) -> str:
+        return self._objection(request, self.context_tokens)
+
+    def _objection(self, request: Request, context_tokens: int) -> str:
         prompt = self._prompt(request)
-        if prompt.length >= self.context_tokens:
-            return f"the prompt has {prompt.length} tokens, and prompt and reply must fit in {self.context_tokens}"
+        if prompt.length >= context_tokens:
+            return f"the prompt has {prompt.length} tokens, and prompt and reply must fit in {context_tokens}"
         if prompt.highest >= self._model.vocabulary:
             return f"the prompt has token {prompt.highest}, which the tokenizer knows and the model does not"
         rules = request.decoding or Decoding()
@@ -90,7 +93,7 @@ class RealVerifier(RequestReader):
             return "min_tokens is not supported by a model that has stop strings of its own"
         return BAD_GRAMMAR.format("it takes too long to follow") if digest(request) in self._costly else ""
 
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
+    def vet(self, request: Request, done: Callable[[str, float], object], context_tokens: int = 0) -> None:
         grammar = request.decoding.grammar if request.decoding else ""
 
         def read() -> tuple[str, float]:
@@ -106,7 +109,7 @@ class RealVerifier(RequestReader):
         def answer(problem: str, seconds: float) -> None:
             while digest(request) in self._costly:  # it may have been another phone's, of which this one must not hear
                 self._costly.remove(digest(request))
-            done(problem or self.objection(request), seconds)
+            done(problem or self._objection(request, context_tokens or self.context_tokens), seconds)
 
         if grammar or len(request.text) > SHORT_CHARS:
             work = self._loop.run_in_executor(self._readers[bool(grammar)], read)

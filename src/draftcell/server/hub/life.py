@@ -164,7 +164,7 @@ class Calls:
         for session in gone:
             del self._life.coming[session]
 
-    def vet(self, request: Request) -> asyncio.Future[tuple[str, float]]:
+    def vet(self, request: Request, context_tokens: int) -> asyncio.Future[tuple[str, float]]:
         answer = asyncio.Future[tuple[str, float]]()
-        self._parent.verifier.vet(request, lambda problem, seconds: answer.set_result((problem, seconds)))
+        self._parent.verifier.vet(request, lambda *found: answer.set_result(found), context_tokens)
         return answer

@@ -82,8 +82,8 @@ class ParentReader(RequestReader):
     def objection(self, request: Request) -> str:
         return cast("str", self._ask("objection", request))
 
-    def vet(self, request: Request, done: Callable[[str, float], object]) -> None:
-        self._channel.ask("vet", request).add_done_callback(lambda answer: done(*answer.result()))
+    def vet(self, request: Request, done: Callable[[str, float], object], context_tokens: int = 0) -> None:
+        self._channel.ask("vet", request, context_tokens).add_done_callback(lambda answer: done(*answer.result()))
 
     def at_hand(self, request: Request) -> bool:
         return cast("bool", self._ask("at_hand", request))
