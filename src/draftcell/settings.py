@@ -1,7 +1,6 @@
 """The fleet file, which names the servers, the cells and the record store."""
 
 import re
-from collections import Counter
 from functools import cached_property, partial
 from ipaddress import IPv6Address
 from pathlib import Path
@@ -14,6 +13,7 @@ from draftcell.errors import UserError
 from draftcell.heirs import deal
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES, MAX_STATION_CHARS
 from draftcell.tomlfile import read_toml, write_toml
+from draftcell.zones import Ring, spread
 
 _NAMED, _IPV6 = r"[A-Za-z0-9._-]{1,253}", r"([0-9A-Fa-f]{0,4}:){2,7}[0-9A-Fa-f.]{0,15}"
 _IN_URL = rf"({_NAMED}|\[{_IPV6}\])"
@@ -55,6 +55,7 @@ CacheSize = Annotated[int, Meta(ge=1, le=1_000_000)]
 Losses = Annotated[int, Meta(ge=1, le=2)]
 Verifier = TypeVar("Verifier", bound=Struct)
 LEAST_FLOOR_TOKENS_S = 2.0
+ENOUGH_ZONES = 3  # for a primary, and the two servers that a takeover needs
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
 
 
@@ -291,7 +292,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
         names = {server.name for server in self.servers}
         if len({cell.id for cell in self.cells}) < len(self.cells):
             raise ValueError("cells: each needs an id of its own")
-        ring, homes = self.ring, {cell.site_disk: cell.home for cell in self.cells}
+        ring, homes = dict.fromkeys(self.ring), {cell.site_disk: cell.home for cell in self.cells}
         for cell in self.cells:
             if cell.home not in ring:
                 raise ValueError(f"cells: the home of cell {cell.id} must be one of {', '.join(ring)}")
@@ -311,7 +312,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
         if sum(len(text.encode()) + len(name) for name, text in self.prefixes.items()) > MAX_NAMED_BYTES:
             raise ValueError(f"prefixes: may have {MAX_NAMED_BYTES} bytes in all")
 
-    @property
+    @cached_property
     def ring(self) -> list[str]:
         """The servers that may lead or help any cell near them, in the file's order."""
         return [server.name for server in self.servers if not server.disk_only]
@@ -374,17 +375,57 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
         The list is short and of fixed length, so that no server's work grows with the fleet. A hub's cells have the
         same candidates in different orders.
         """
-        names = self.ring
-        home = names.index(cell.home)
-        nearest = (names[home + 1 :] + names[:home])[: self.most_candidates - 1]
-        if len(siblings := [each.id for each in self.cells if each.home == cell.home]) > 1 and cell.id in siblings:
-            slots = {
-                each.name: each.verifier.over(self.model).max_batch for each in self.servers if each.name in nearest
-            }
-            homes = Counter(each.home for each in self.cells)
-            orders = deal(len(siblings), {name: slots[name] for name in nearest}, homes, self.standbys + 1)
-            nearest = orders[siblings.index(cell.id)]
-        return [cell.home, *cell.site[1:], *nearest]
+        siblings = self.cells_by_home.get(cell.home, [])
+        orders = self._orders_after(cell.home)
+        order = orders[siblings.index(cell.id)] if cell.id in siblings else orders[0]
+        return [cell.home, *cell.site[1:], *order]
+
+    @cached_property
+    def cells_by_home(self) -> dict[str, list[int]]:
+        cells: dict[str, list[int]] = {}
+        for cell in self.cells:
+            cells.setdefault(cell.home, []).append(cell.id)
+        return cells
+
+    @cached_property
+    def has_zones(self) -> bool:
+        return any(server.zone for server in self.servers if not server.disk_only)
+
+    @cached_property
+    def _known_orders(self) -> dict[str, list[list[str]]]:
+        return {}
+
+    def _orders_after(self, home: str) -> list[list[str]]:
+        """For each cell of that home, the other servers that may lead it."""
+        if home not in self._known_orders:
+            ring = self._whole_ring if self.has_verifier(home) else self._ring_for_bare_homes
+            self._known_orders[home] = self._dealt(home, ring.following(home, self.most_candidates - 1))
+        return self._known_orders[home]
+
+    def _dealt(self, home: str, nearest: list[str]) -> list[list[str]]:
+        cells = len(self.cells_by_home.get(home, []))
+        if cells <= 1:
+            return [nearest]
+        slots = {name: self._servers_by_name[name].verifier.over(self.model).max_batch for name in nearest}
+        own_cells = {name: len(self.cells_by_home.get(name, [])) for name in nearest}
+        return [spread(home, order, self.zone_of) for order in deal(cells, slots, own_cells, self.standbys + 1)]
+
+    @cached_property
+    def _whole_ring(self) -> Ring:
+        return Ring(self.ring, self.zone_of)
+
+    @cached_property
+    def _ring_for_bare_homes(self) -> Ring:
+        """For homes with no verifier: only their like, if those span enough zones.
+
+        The few servers that have a verifier are often in zones of their own, and would then stand by for every cell.
+        Without lending they must, since only a cell's candidates may then see its prompts.
+        """
+        if self.has_zones and self.lend:
+            bare = Ring((name for name in self.ring if not self.has_verifier(name)), self.zone_of)
+            if len(bare.zones) >= ENOUGH_ZONES:
+                return bare
+        return self._whole_ring
 
     def standbys_of(self, cell: CellSettings) -> int:
         """A site disk cannot take over, so it comes on top of the others."""

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 MOST_NAMED, MOST_A_LINE = 12, 4
 NO_ANSWER, NOT_SERVED, ON, BUSY = "no answer from {}", "cell {} is not served", "on {}", "{}"
-PLURALS = {NOT_SERVED: "cells {} are not served"}
+EXPOSED = "cell {} would stop"
+PLURALS = {NOT_SERVED: "cells {} are not served", EXPOSED: "cells {} would stop"}
 FIGURE = re.compile(r"(?<![^ (])\d[\d.]*(?![\w-])")
 
 

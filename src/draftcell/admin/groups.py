@@ -1,6 +1,7 @@
 """Which servers may restart together, and when they are whole again (journal/restarting-in-groups.md)."""
 
 from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, field
 
 from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import CellView, Overview
@@ -9,6 +10,13 @@ from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import CellSettings, Fleet, ServerSettings
 
 Up = Mapping[str, ServerStatus]
+
+
+@dataclass
+class _Group:
+    names: list[str] = field(default_factory=list)
+    cells: set[int] = field(default_factory=set)
+    verifiers: int = 0
 
 
 def cells_of(fleet: Fleet, up: Up) -> dict[str, set[int]]:
@@ -24,20 +32,24 @@ def cells_of(fleet: Fleet, up: Up) -> dict[str, set[int]]:
 def groups(fleet: Fleet, cells: Mapping[str, set[int]], left: Collection[str]) -> list[list[str]]:
     """No two of a group share a cell, so each cell sees one server at a time go, as it would in a fleet of eight.
 
-    The ring is cut into equal arcs, each as long as a cell's candidates or longer, and a group has one of each arc.
-    So there are about nine groups in a fleet of any size, and none takes more than an eighth of a pool's verifiers.
-    Site disks take at most one group more.
+    The ring's zones are cut into equal arcs, each with as many as a cell has candidates or more, and a group has one
+    zone of each arc, as far as its servers share no cell. So a fleet of any size has about nine groups, or somewhat
+    more with zones. Site disks take at most one group more. No group takes more than an eighth of the verifiers.
     """
-    ring, disks = fleet.ring, [server.name for server in fleet.servers if server.disk_only]
-    arcs = max(len(ring) // fleet.most_candidates, 1)
-    found: list[tuple[list[str], set[int]]] = [([], set()) for _ in fleet.servers]
-    for at, name in enumerate(ring + disks):
-        if name in left:
-            place = 0 if name in disks else at * arcs % len(ring) // arcs
-            group, taken = next(each for each in found[place:] + found if each[1].isdisjoint(cells[name]))
-            group.append(name)
-            taken |= cells[name]
-    return [group for group, _ in found if group]
+    zones = {zone: at for at, zone in enumerate(dict.fromkeys(map(fleet.zone_of, fleet.ring)))}
+    arcs = max(len(zones) // fleet.most_candidates, 1)
+    most_verifiers = max(len(fleet.verifiers()) // fleet.most_candidates, 1)
+    disks = [server.name for server in fleet.servers if server.disk_only]
+    found = [_Group() for _ in fleet.servers]
+    for name in (name for name in fleet.ring + disks if name in left):
+        place = 0 if name in disks else zones[fleet.zone_of(name)] * arcs % len(zones) // arcs
+        verifiers = int(fleet.has_verifier(name))
+        with_room = (group for group in found[place:] + found if group.verifiers + verifiers <= most_verifiers)
+        group = next(group for group in with_room if group.cells.isdisjoint(cells[name]))
+        group.names.append(name)
+        group.cells |= cells[name]
+        group.verifiers += verifiers
+    return [group.names for group in found if group.names]
 
 
 def unready(fleet: Fleet, up: Up, seen: Overview, cells: Collection[int]) -> Iterator[str]:

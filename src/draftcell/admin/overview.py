@@ -5,8 +5,9 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
-from draftcell.admin.causes import BUSY, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
+from draftcell.admin.causes import BUSY, EXPOSED, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
 from draftcell.admin.client import AdminError
+from draftcell.admin.exposure import fatal_zones, zone_of_all_verifiers
 from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
 from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet
@@ -31,6 +32,7 @@ class CellView(Struct):
     waiting_sessions: int = 0  # because of that
     station: str = ""
     site_disk: str = ""
+    fatal_zones: dict[str, str] = {}  # those whose loss would stop it, each with the reason
 
 
 class ServerView(Struct):
@@ -66,6 +68,8 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
     servers = [_server(name, answer) for name, answer in answers.items()]
     for cell in cells:
         _add_worst_concern(cell, servers)
+    if fleet.has_zones:
+        _add_fatal_zones(fleet, cells, reports, up)
     newest = sorted((each for told in reports.values() for each in told.values()), key=lambda each: each.epoch)
     causes = in_lines(_findings(cells, servers, {each.cell: each.primary for each in newest if each.primary}))
     return Overview(causes, sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
@@ -119,6 +123,17 @@ def _add_worst_concern(cell: CellView, servers: list[ServerView]) -> None:
             cell.note = f"{cell.note or 'serving'}, but on {name}: {worst.text}"
 
 
+def _add_fatal_zones(
+    fleet: Fleet, cells: list[CellView], reports: dict[int, dict[str, CellStatus]], up: set[str]
+) -> None:
+    verifiers_zone = zone_of_all_verifiers(fleet, up)
+    for settings, cell in zip(fleet.cells, cells, strict=True):
+        if cell.serving and cell.primary:
+            if verifiers_zone:
+                cell.fatal_zones[verifiers_zone] = "every verifier that is up is in that zone"
+            cell.fatal_zones.update(fatal_zones(fleet, settings, reports[cell.cell][cell.primary], up))
+
+
 def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[int, str]) -> Iterator[Finding]:
     """The worst first. What repeats another is left out: a dead server's neighbours all say that they miss it."""
     down, served = {each.name for each in servers if not each.up}, {cell.cell for cell in cells if cell.serving}
@@ -141,6 +156,9 @@ def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[
     for server in (each for each in servers if each.draining or (each.catching_up and len(served) == len(cells))):
         state = "drained" if server.drained else "draining" if server.draining else "catching up"
         yield Finding(BUSY, server.name, state, server.name)
+    for cell in cells:
+        for zone, reason in cell.fatal_zones.items():
+            yield Finding(EXPOSED, str(cell.cell), f"if zone {zone} were lost, since {reason}", "")
 
 
 def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:

@@ -217,6 +217,7 @@ class Cell:
             site_alone=self.standbys_wanted > 1 and record is not None and standbys == list(record.site[1:]) != [],
             median_tokens_s=median,
             slowest_5_percent_tokens_s=slowest,
+            reserve=record.reserve.name if record and record.reserve else None,
         )
 
     def stored(self, sessions: list[Session]) -> list[StoredSession]:

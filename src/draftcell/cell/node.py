@@ -309,6 +309,7 @@ class Node:
             former=partial(self._former.of, settings.id),
             added_with=partial(self._former.added_with, settings.id),
             servers=lambda: [server.name for server in self.resources.fleet.servers],
+            zone_of=lambda name: self.resources.fleet.zone_of(name),
             emptied=lambda: self._emptied,
             yields=partial(self._yields, settings.id),
         )
@@ -318,7 +319,7 @@ class Node:
         return cell
 
     def _has_siblings(self, settings: CellSettings) -> bool:
-        return sum(each.home == settings.home for each in self.resources.fleet.cells) > 1
+        return len(self.resources.fleet.cells_by_home.get(settings.home, [])) > 1
 
     def _erase(self, new: bytes) -> None:
         names = owners(new)

@@ -26,6 +26,8 @@ def status(
 ) -> None:
     """Show what is wrong, and then every cell's primary, standbys, phones, goodput and riders' rates.
 
+    In a fleet with zones, it also names each zone whose loss would stop a cell. That does not change the exit code.
+
     Exits with 1 if a cell is not being served, and otherwise with 3 if a server is down, is still catching up, or lacks
     the latest settings.
 

@@ -58,6 +58,7 @@ class CellStatus(Struct):
     site_alone: bool = False  # no server elsewhere is in step, as when the backhaul is cut; only from a primary
     median_tokens_s: float | None = None  # that the replies under way have really had, if there are any
     slowest_5_percent_tokens_s: float | None = None
+    reserve: str | None = None  # by the cell's record
 
 
 class ServerStatus(Struct):

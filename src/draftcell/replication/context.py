@@ -37,6 +37,7 @@ class Context:
     former: Callable[[], tuple[str, ...]] = tuple  # candidates under earlier fleet files, which may still have copies
     added_with: Callable[[], tuple[str, ...]] = tuple  # see `Witness`
     servers: Callable[[], list[str]] = list  # of the whole fleet
+    zone_of: Callable[[str], str] = str  # each server's, by the fleet file
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
     yields: Callable[[], bool] = bool  # to another cell, which this server is bringing back from a power cut
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one

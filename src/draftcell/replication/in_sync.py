@@ -13,6 +13,7 @@ from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, LATE_S, STOPPED_S
+from draftcell.zones import crowding, least_crowded
 
 CATCH_UP_TRIPS = 4
 RESERVES = 1
@@ -54,22 +55,9 @@ class InSyncSet:
         for name in (name for record in records for name in (*(m.name for m in record.backers), *record.site)):
             if name != context.me.name:
                 follow(name)
-        self._answering = []
-        leaving: list[Follower] = []
-        starved: list[Follower] = []
         most, listed = context.standbys + RESERVES, [member.name for record in records for member in record.standbys]
-        for name in context.candidates:
-            # Neighbours fail together, so once the first are all silent, none that has yet to answer is waited for.
-            first, more = self._answering[:most], self._answering[most:]
-            wanted = len(first) < most or self.all_silent([*first, *(f for f in more if f.stage != Stage.CALLING)], now)
-            if name != context.me.name and wanted:
-                follower = follow(name)
-                patience_s = ABSENT_S + context.longest_round_trip_s([name])
-                if follower.stage != Stage.CALLING or now - follower.heard_at <= patience_s:
-                    short = follower.starved and name not in context.site
-                    (leaving if follower.draining else starved if short else self._answering).append(follower)
-        # The starved only make up the number, and those who have the stream keep it.
-        starved.sort(key=lambda follower: (follower.name not in listed, not follower.fed))
+        leaving, starved = self._call(now, follow, listed)
+        # The starved only make up the number.
         sound = [follower for follower in self._answering if follower.stage != Stage.CALLING]
         needed = most if starved and self.all_silent(sound, now) else max(most - len(sound), 0)
         self._answering += starved[:needed]
@@ -100,6 +88,57 @@ class InSyncSet:
         for name in to_merge:
             if follow(name).stalled:  # it can give its copy, but take nothing
                 self.fed.discard(name)
+
+    def _call(
+        self, now: float, follow: Callable[[str], Follower], listed: list[str]
+    ) -> tuple[list[Follower], list[Follower]]:
+        """Follow candidates until enough answer. Returns those that were passed over: the draining and the starved.
+
+        The home and its site disk come first. Each further one is from the zone that has the fewest so far, so a
+        silent server is replaced by one that keeps the copies apart.
+        """
+        context, most = self._context, self._context.standbys + RESERVES
+        self._answering = []
+        leaving: list[Follower] = []
+        starved: list[Follower] = []
+        left = [name for name in context.candidates if name != context.me.name]
+        while left and self._wants_more(most, now):
+            name = left[0]
+            if name != context.candidates[0] and name not in context.site:
+                taken = self._zones_taken()
+                name = least_crowded(left, taken, context.zone_of)
+                apart = [each for each in starved if context.zone_of(each.name) != taken[0]]
+                if apart and crowding(context.zone_of(name), taken) == inf:
+                    # A slow copy in another zone is better than one that would be lost with the primary's.
+                    starved.remove(apart[0])
+                    self._answering.append(apart[0])
+                    continue
+            left.remove(name)
+            follower = follow(name)
+            patience_s = ABSENT_S + context.longest_round_trip_s([name])
+            if follower.stage == Stage.CALLING and now - follower.heard_at > patience_s:
+                continue
+            if follower.draining:
+                leaving.append(follower)
+            elif follower.starved and name not in context.site:
+                starved.append(follower)
+                starved.sort(key=lambda each: (each.name not in listed, not each.fed))  # so streams do not move
+            else:
+                self._answering.append(follower)
+        return leaving, starved
+
+    def _wants_more(self, most: int, now: float) -> bool:
+        """Neighbours fail together, so once the first are all silent, none that has yet to answer is waited for."""
+        if len(self._answering) < most:
+            return True
+        more = [follower for follower in self._answering[most:] if follower.stage != Stage.CALLING]
+        return self.all_silent([*self._answering[:most], *more], now)
+
+    def _zones_taken(self) -> list[str]:
+        """By this server, and then by each that answers. A site disk is meant to be beside its home, and is exempt."""
+        context = self._context
+        names = [context.me.name, *(each.name for each in self._answering if each.name not in context.site[1:])]
+        return [context.zone_of(name) for name in names]
 
     def choose(
         self, record: Record, bound: list[Member], released: int, admits: Callable[[Follower], bool] = bool

@@ -1,0 +1,80 @@
+"""A whole zone is lost, with its disks."""
+
+import pytest
+from msgspec.structs import replace
+from simulated import running
+
+from draftcell.admin.overview import overview
+
+
+def stations(zones):
+    return [{"server": number, "zone": zone} for number, zone in enumerate(zones)]
+
+
+def rezoned(fleet, zones):
+    servers = (replace(server, zone=zone) for server, zone in zip(fleet.servers, zones, strict=True))
+    return replace(fleet, servers=tuple(servers))
+
+
+def lose(sim, zone, kind="wipe"):
+    machines = [machine for name, machine in sim.machines.items() if sim.fleet.zone_of(name) == zone]
+    return sim.faults.inject_into(kind, machines)
+
+
+def warnings(sim):
+    """What `draftcell status` says of zones."""
+    answers = {name: machine.node.status() for name, machine in sim.machines.items() if machine.process.alive}
+    return [line for line in overview(sim.fleet, answers).causes if "would stop" in line]
+
+
+def member_zones(sim):
+    return "".join(sorted(sim.fleet.zone_of(name) for name in sim.record(0).names))
+
+
+@pytest.mark.parametrize("lost", "XY")
+@pytest.mark.parametrize(("zones", "standbys"), [("XXXXYYYYZZZZ", 2), ("XXXYYY", 2), ("XXXYYY", 1)])
+def test_a_cell_keeps_every_promise_through_the_loss_of_any_zone(zones, standbys, lost):
+    sim = running(4, servers=len(zones), stations=stations(zones), standbys=standbys)
+    assert not warnings(sim)
+    repair = lose(sim, lost)
+    sim.run_for(8)
+    assert sim.serving() and lost not in member_zones(sim)
+    repair()
+    sim.settle()
+    sim.conclude()
+
+
+def test_a_dead_standby_is_replaced_from_its_own_zone_and_not_from_the_primarys():
+    sim = running(2, servers=9, stations=stations("XXXYYYZZZ"))
+    sim.faults.inject("kill", sim.members()[1])
+    sim.run_for(5)
+    assert member_zones(sim) == "XYZ"
+    sim.conclude()
+
+
+def test_zones_that_are_added_to_a_running_fleet_take_effect_and_status_says_when():
+    sim = running(4, servers=12)
+    assert not warnings(sim)
+    sim.reload(rezoned(sim.fleet, "XXXXYYYYZZZZ"))
+    sim.run_for(0.001)
+    reason = "that zone has the primary and every standby in step, so text could be lost too"
+    assert warnings(sim) == [f"cell 0 would stop: if zone X were lost, since {reason}"]
+    sim.run_until(lambda: not warnings(sim), 3, "the copies to be spread")
+    repair = lose(sim, "X")
+    sim.run_for(8)
+    assert sim.serving()
+    repair()
+    sim.settle()
+    sim.conclude()
+
+
+def test_status_names_a_zone_that_the_fleet_cannot_do_without():
+    sim = running(1, servers=3, stations=stations("XYY"), for_s=1)
+    reason = "fewer than two of its servers are up outside that zone"
+    assert warnings(sim) == [f"cell 0 would stop: if zone Y were lost, since {reason}"]
+
+
+def test_status_names_the_zone_that_has_every_verifier():
+    bare = [station | {"verifier": {"absent": True}} for station in stations("XYZ")]
+    sim = running(1, servers=5, stations=bare + stations("XYZRR")[3:], lend=True, for_s=3)
+    assert warnings(sim) == ["cell 0 would stop: if zone R were lost, since every verifier that is up is in that zone"]
