@@ -18,17 +18,18 @@ BEHIND = {"confirmed": RELEASED, "fresh_at": NOW - 0.6, "owes_s": 0.5}
 SILENT = BEHIND | {"stage": Stage.CALLING, "heard_at": NOW - 2}
 CLOSED = BEHIND | {"stage": Stage.CALLING, "lost_at": NOW - 0.01, "owes_s": 0.01}
 DRAINING = CURRENT | {"condition": Condition(True, True, 0, 0)}
+STARVED = CURRENT | {"condition": Condition(True, False, 0, 0, starved=True)}
 CATCHING_UP = {"stage": Stage.CATCHING_UP, "owes_s": 0.5}
 JUST_IN_STEP = CURRENT | {"in_step_at": NOW - 0.1}
 
 
-def mustered(candidates="abcde", far=None, **states):
+def mustered(candidates="abcde", far=None, zones="", **states):
     def round_trip_s(names):
         return 0.4 if far in names else 0.0
 
-    in_sync = InSyncSet(
-        SimpleNamespace(me=A, candidates=list(candidates), standbys=2, longest_round_trip_s=round_trip_s)
-    )
+    context = SimpleNamespace(me=A, candidates=list(candidates), standbys=2, longest_round_trip_s=round_trip_s, site=())
+    context.zone_of = lambda name: zones[candidates.index(name)] if zones else name
+    in_sync = InSyncSet(context)
     for name, state in states.items():
         follower = in_sync.followers[name] = Follower(name, NOW)
         usual = {"member": Member(name, 1), "stage": Stage.IN_STEP, "in_step_at": 0.0}
@@ -96,4 +97,21 @@ def test_which_reserve_to_name(keys, skips, reserve):
 )
 def test_whom_to_call(states, called, preferred):
     in_sync = mustered(**states)
+    assert ("".join(in_sync.followers), "".join(in_sync.preferred)) == (called, preferred)
+
+
+@pytest.mark.parametrize(
+    ("zones", "states", "called", "preferred"),
+    [
+        ("XYZXYZ", {}, "bcd", "bc"),
+        ("XYZXYZ", {"b": SILENT}, "bced", "ce"),  # e is of b's zone, and d of the primary's
+        ("XYZXYZ", {"b": DRAINING}, "bced", "ce"),
+        ("XYZXYZ", {"b": SILENT, "e": SILENT}, "bcefd", "cf"),  # a takeover needs two outside the primary's zone
+        ("XYYXXX", {"b": SILENT, "c": SILENT}, "bcdef", "de"),
+        ("XYZXXX", {"b": STARVED, "c": STARVED}, "bcd", "bc"),
+        ("XYZXYZ", {"b": STARVED, "c": STARVED}, "bcefd", "ef"),
+    ],
+)
+def test_whom_to_call_across_zones(zones, states, called, preferred):
+    in_sync = mustered("abcdef", zones=zones, **dict.fromkeys("bcdef", CURRENT) | states)
     assert ("".join(in_sync.followers), "".join(in_sync.preferred)) == (called, preferred)
