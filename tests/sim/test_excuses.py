@@ -4,6 +4,7 @@ import random
 from collections import Counter
 
 import pytest
+from sim.test_lone_standby import without_s1
 from sim.test_verdicts import RETENTION_S, backup, found, in_custody, restore, servers_keep_text_for
 from simulated import LONG, Probe, flowing, running, scenario
 
@@ -18,8 +19,10 @@ from draftcell.lab.sim.restores import draw_fleet
 from draftcell.lab.sim.strikes import Strikes
 from draftcell.lab.sim.visitors import Visit
 from draftcell.lab.sim.wavering import WaveringTrial
-from draftcell.lab.sim.world import LateError
+from draftcell.lab.sim.world import LateError, ViolationError
+from draftcell.replication.cover import Cover
 from draftcell.replication.doubt import Doubt
+from draftcell.replication.stand_in import StandIn
 from draftcell.settings import ControlSettings
 
 
@@ -185,3 +188,21 @@ def test_a_fleet_that_is_late_still_has_its_last_checks_of_text(harm, monkeypatc
 
     monkeypatch.setattr(Storm, "_strike", strike)
     assert [failure.kind for failure in run_seed(0, only="first").failures] == ["late", harm]
+
+
+@pytest.mark.parametrize("agreed_once", [False, True], ids=["never asked", "withdrawn"])
+def test_servers_that_only_believe_in_a_lone_standbys_agreement_are_caught(agreed_once, monkeypatch):
+    sim, start = without_s1()
+    sim.store.swap_late = lambda *swap: None
+    sim.store.stop()
+    if agreed_once:
+        start()
+        sim.run_for(8)
+    monkeypatch.setattr(StandIn, "named_to", lambda stand_in, name: None)
+    monkeypatch.setattr(Cover, "reserve", lambda cover, record: sim.machines["s1"].member)
+    monkeypatch.setattr(StandIn, "read", lambda stand_in, record: Cover().read(record))
+    start()
+    with pytest.raises(ViolationError, match="which the listed s2 has not synced"):
+        sim.run_for(8)
+        sim.faults.inject("partition", sim.machines["s2"])
+        sim.run_for(2)

@@ -72,6 +72,7 @@ class Machine:
         self.process = Process(backhaul.world)
         self.process.kill()
         self.tap: Tap | None = None  # on its phones' links
+        self.peer_tap: Tap | None = None  # on those that other servers have opened
         self.date_error_s = 0.0  # from its next start
         self.parent: Nodes | None = None  # if it has workers
         self.staff: Container[str] = ()
@@ -116,7 +117,7 @@ class Machine:
             self._follow_crowding(self.parent, 0.0)
         self.load_corpus(fleet)
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
-        backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer))
+        backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer, self.peer_tap))
 
     def replace_worker(self, worker: Worker) -> None:
         """As its parent does, once the worker's writer has finished."""

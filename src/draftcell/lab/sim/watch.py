@@ -5,7 +5,7 @@
 - Every running process that the cell record lists has on its disk all that any phone was sent. Where the record allows
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
-  A record counts as naming a reserve once its only standby has agreed to one.
+  A record counts as naming a reserve once its only standby has agreed to one (`covers`).
   In a cell that is in doubt, they may lack what only the missing server's disk has.
   One that says that it has yet to get the archive may lack what was shown before it was listed.
   So may a site's disk until it has caught up in the site's own term, since that record lists nobody who can take over.
@@ -23,6 +23,7 @@ import msgspec
 from msgspec.structs import replace
 
 from draftcell.lab.sim.cluster import Cluster
+from draftcell.lab.sim.covers import Covers
 from draftcell.lab.sim.disk import Replies, logged
 from draftcell.lab.sim.erasures import Erasures
 from draftcell.lab.sim.findings import Harm, TextError
@@ -91,6 +92,7 @@ class Watch:
         self._doubts: dict[object, tuple[float, dict[Machine, Lengths]]] = {}  # when each began, and the disks then
         self._early: set[tuple[int, Member]] = set()  # by cell: those that said so when they were last seen running
         self._records: dict[int, Record] = {}
+        self._covers = Covers()
         cluster.on_machine = self._attach
         cluster.on_published = self._published
         cluster.store.on_change = self._recorded
@@ -126,6 +128,7 @@ class Watch:
 
     def _attach(self, machine: Machine) -> None:
         machine.tap = partial(self._overheard, machine)
+        machine.peer_tap = partial(self._covers.overheard, machine)
         machine.folder.on_synced = partial(self._synced, machine)
 
     def _synced(self, machine: Machine, cell: int, bodies: list[bytes], archived: list[Piece]) -> None:
@@ -333,9 +336,8 @@ class Watch:
         record, machines = self._records[cell], self._cluster.machines
         if record.quorum:  # a recovery's record names disks to be merged, and vouches for none
             return ""
-        if record.lone and (standby := record.standbys[0]) in machines[standby.name].members:
-            held = machines[standby.name].node_for(cell).cells.get(cell)
-            record = held.context.cover.read(record) if held else record
+        if record.lone and record.standbys[0] in machines[record.standbys[0].name].members:
+            record = self._covers.read(cell, record)
 
         def lacks(member: Member) -> bool:
             if (cell, member) in early:
