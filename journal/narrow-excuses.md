@@ -22,6 +22,8 @@ An excuse must explain the very harm that was seen. Each has a planted fault jus
 | Every cell's waits, while one cell might be in doubt | That cell's, and those of riders who came from it |
 | All last checks of text, once a fleet was late | Reading back a cell that is not served, and expiry from the files unless every cell is whole |
 | Any lending, once there were two models | Lending for a model that the primary lacks |
+| Whatever reserve a lone standby's own code said that it had agreed to | Only one that a write named and that standby confirmed, as seen on the wire, until it gets a write that names another |
+| Any later reply that an erasure took, if its primary had not heard of it | Not one whose primary was sure to know both ages (`lab/sim/later_replies.py`) |
 | Any number of gaps of 0.25 s in a share | A reply's first, one that it ends in, and 0.25 s in all between |
 
 Computing took no time during faults. The fleet `busy` now pays for it, in a tenth of the seeds.
@@ -35,9 +37,16 @@ The judge now reads whether a server has received an erasure. That can only make
 - **No verifier but the primary's checks its model.** Seeds 88102173 and 88102222 failed that. I first blamed a drain. In fact a session keeps its verifier when the cell changes primaries, so only a new placement is judged.
 - **Six of the first `busy` fleets never became whole.** The simulator's own drain looked before a busy process had taken the signal, and never restarted it.
 
+## Two false alarms
+
+| Seed | What happened | The judge now |
+| --- | --- | --- |
+| 104000937 `wavering` | Cell 1 admitted a rider and saved 28 tokens, but acknowledged none. Cell 2 made another first token, and acknowledged it after she had left. The move kept cell 1's text. She had been shown nothing. | Lets unread tokens give way to a text that the other cell saved, as it did for one that it acknowledged. A first patch let any text in once the other cell had admitted her, which a planted token passed. |
+| 104000182 `third` | A cell was founded again, in doubt of its only disk. The store was then restored to a record of an earlier doubt, in which the session had been shown. So the judge took it to be owed. | Goes by the record of the latest founding or recovery. That also catches a loss that the older record used to excuse. |
+
 ## What still passes
 
-- An erasure may take a later reply of a primary that had not heard of it, even where the server could have shown the order. Only the count limits that.
+- An erasure may take a later reply that has moved, quotes another or has had a second primary, or if any process has started since. The servers can show the order in some of those cases, and `tests/sim/test_later_replies.py` scripts them. In `chaos` only the count limits that.
 - With sound engines, erased text that is asked for again cannot be told from text that was made again.
 - An unfinished reply may keep its seat, and so its text, for 11 s more although its phone has left.
 - A share is not judged in any cell until a storm's lasting fault has ended.

@@ -22,8 +22,8 @@ It ran two storms of four minutes at 44cbeef1, with no controls: 24 faults, 2,49
 | A deposed primary acknowledges nothing more | **Broken** once. A hub woke from a pause and sent one token, 1 s after the next epoch's first. The token stood, and may have been saved before the pause. |
 | An unexpired notice is known | **Broken** once, for another cell's notice across a cut |
 
-At the same commit, 9 of 1,537 fresh seeds of `chaos` failed. Five were late, and two [prefilled a lost text](bugs/lost-text-was-warmed.md). Seed 104000937 of `wavering` acknowledged text that differed from an earlier ack, which is not traced.
-In 104000182 of `third`, a cell was founded anew while its only disk was silent, after its record and two other disks were lost.
+At the same commit, 9 of 1,537 fresh seeds of `chaos` failed. Five were late, and two [prefilled a lost text](bugs/lost-text-was-warmed.md). Seed 104000937 of `wavering` acknowledged text that differed from an earlier ack, which no phone had taken.
+In 104000182 of `third`, a cell was founded anew while its only disk was silent, after its record and two other disks were lost. Both were [false alarms](narrow-excuses.md#two-false-alarms).
 
 ## The eighteenth check
 

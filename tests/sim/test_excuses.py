@@ -2,11 +2,16 @@
 
 import random
 from collections import Counter
+from contextlib import nullcontext
 
 import pytest
+from msgspec import json
+from msgspec.structs import replace
+from sim.test_erasures_spread import put
+from sim.test_later_replies import ERASURE
 from sim.test_lone_standby import without_s1
 from sim.test_verdicts import RETENTION_S, backup, found, in_custody, restore, servers_keep_text_for
-from simulated import LONG, Probe, flowing, running, scenario
+from simulated import LONG, Probe, flowing, running, scenario, stored
 
 from draftcell.lab.commands.chaos import chaos
 from draftcell.lab.sim.chaos import Outcome, Storm, run_seed
@@ -14,16 +19,23 @@ from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.lasting import Lasting
+from draftcell.lab.sim.ledger import Debt
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.restores import draw_fleet
 from draftcell.lab.sim.strikes import Strikes
 from draftcell.lab.sim.visitors import Visit
 from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.lab.sim.world import LateError, ViolationError
+from draftcell.protocol.peer import encode
+from draftcell.protocol.phone import Admit, Ask, Request, Status
 from draftcell.replication.cover import Cover
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.stand_in import StandIn
+from draftcell.sessions.births import Births
 from draftcell.settings import ControlSettings
+
+SHORT = Request("Where is the exit?", 2, 5)
+OTHER_CELL = 99  # which no server serves
 
 
 def table(sim, cell=0):
@@ -206,3 +218,59 @@ def test_servers_that_only_believe_in_a_lone_standbys_agreement_are_caught(agree
         sim.run_for(8)
         sim.faults.inject("partition", sim.machines["s2"])
         sim.run_for(2)
+
+
+@pytest.mark.parametrize("saved_there", [True, False])
+def test_unread_tokens_may_give_way_only_to_a_text_that_the_other_cell_saved(saved_there):
+    """That cell admitted the rider, and acknowledged no token."""
+    sim, _ = in_custody(sound=False)
+    session = (probe := Probe(sim)).ask(SHORT)
+    probe.finish()
+    sim.ledger.owe(OTHER_CELL, session, Debt("probe"))
+    reply = table(sim).get(session)
+    before = reply.piece(0)
+    reply.tokens[-1] += 1
+    sim.primary().folder.archive(OTHER_CELL).logs = [[encode(reply.piece(0) if saved_there else before)]]
+    with nullcontext() if saved_there else found(Harm.WRONG):
+        sim.run_for(1)
+    assert bool(sim.excused[Excuse.UNREAD]) == saved_there
+
+
+def test_a_record_restored_from_an_earlier_doubt_excuses_nothing_that_was_shown_in_this_one():
+    sim, _ = in_custody()
+    Lasting(sim, "kill", sim.machines["s2"], len).hold()
+    sim.faults.inject("power_cut")()
+    sim.run_until(lambda: sim.record(0).unmerged and sim.serving(), 5, "the cell to be served in doubt")
+    probe = Probe(sim)
+    probe.send(Ask(1, SHORT, vouch=probe.wait_for(Status).doubt))
+    probe.finish()
+    record = sim.record(0)
+    sim.store.versions[0].append(json.encode(replace(record, dated=record.dated - 1, version=record.version + 1)))
+    del table(sim).sessions[probe.all(Admit)[0].session]
+    with found(Harm.EARLY):
+        sim.run_for(1)
+
+
+@pytest.mark.parametrize(
+    ("asked_after_s", "sparing", "verdict"), [(20, True, "kept"), (20, False, "lost"), (0.5, False, "excused")]
+)
+def test_an_erasure_may_not_take_a_reply_that_its_primary_could_show_to_be_later(
+    asked_after_s, sparing, verdict, monkeypatch
+):
+    sim = running({"count": 1, "reply_tokens": 10, "think_s": 1000}, for_s=0)
+    Custody(sim, sound=True)
+    sim.run_for(3)
+    if not sparing:
+        monkeypatch.setattr(Births, "spare", lambda *_: False)
+    heal = sim.store.cut_off(None)
+    sim.erasures.begin("probe", ERASURE)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = sim.world.now
+    sim.run_for(asked_after_s)
+    (probe := Probe(sim)).ask(SHORT)
+    probe.finish()
+    heal()
+    with found(Harm.LOST) if verdict == "lost" else nullcontext():
+        sim.run_for(10)
+    assert (stored(sim, SHORT) == probe.tokens()) == (verdict == "kept")
+    assert verdict != "excused" or sim.excused[Excuse.ERASURE_WON]

@@ -18,7 +18,7 @@ from draftcell.lab.sim.publisher import Publisher
 from draftcell.lab.sim.radio import Handset, Station
 from draftcell.lab.sim.records import RecordStore
 from draftcell.lab.sim.world import LateError, World
-from draftcell.protocol.peer import Record
+from draftcell.protocol.peer import Member, Record
 from draftcell.settings import Fleet, cell_urls
 
 STEP_S = 0.02
@@ -123,6 +123,9 @@ class Cluster:
                 raise LateError(f"at {self.now_s:.2f} s, had waited {within_s:g} s for {what}: {self.describe()}")
             self.run_for(step_s)
         return self.world.now - began
+
+    def running(self) -> set[Member]:
+        return {member for machine in self.machines.values() for member in machine.members}
 
     def record(self, cell: int) -> Record | None:
         """The cell record as it was last written, even if the store has since lost it, or a site's own."""

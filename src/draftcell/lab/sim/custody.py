@@ -4,6 +4,7 @@
 - Whoever serves a cell holds every one of those tokens, until the cell has been served for `retention_s` more.
 - No primary acknowledges less of a reply than an earlier one did, for it would then commit those positions again.
 - No primary holds an erased session if it can know of the erasure, or an expired one (`expiry`).
+- No erasure takes a reply that its primary could show to be later (`later_replies`).
 - A cell in doubt owes what `doubts` says.
 - In the end every session leaves every disk.
 
@@ -22,6 +23,7 @@ from draftcell.lab.sim.doubts import Doubts
 from draftcell.lab.sim.erasures import Erasure
 from draftcell.lab.sim.expiry import Expiry
 from draftcell.lab.sim.findings import Excuse, Harm
+from draftcell.lab.sim.later_replies import LaterReplies
 from draftcell.lab.sim.ledger import Debt
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import Memory
@@ -46,6 +48,7 @@ class Custody:
         self._sound = sound
         self._expiry = Expiry(trial)
         self._doubts = Doubts(trial, _text_on)
+        self._later = LaterReplies(trial)
         self._first_store: dict[bytes, int] = {}  # by session: the last restore of the store before it was asked for
         self._cut_off_s: dict[Machine, float] = {}  # when each was last seen unable to reach the store
         self._date_errors_s: set[float] = set()  # all that any server has had
@@ -137,14 +140,22 @@ class Custody:
     def _replaced(self, cell: int, session: bytes, text: list[int], harm: Harm, what: str) -> None:
         """Two cells may each have begun the reply. A move then keeps the text that the rider has read."""
         trial, ledger = self._trial, self._ledger
-        elsewhere = (debts[session] for other, debts in ledger.debts.items() if other != cell and session in debts)
-        if not self._sound and any(debt.length and debt.met_by(text) for debt in elsewhere):
+        others = (other for other, debts in ledger.debts.items() if other != cell and session in debts)
+        if not self._sound and any(self._made_in(other, session, text) for other in others):
             taken = trial.taken(session)
             if text[: len(taken)] == taken and ledger.forks(cell, session, text):
                 ledger.fall_back(cell, session, lambda debt: debt.met_by(text))
                 trial.excused[Excuse.UNREAD].add(session)
                 return
         self._outranked(session, harm, what, ledger.forks(cell, session, text))
+
+    def _made_in(self, cell: int, session: bytes, text: list[int]) -> bool:
+        """Whether the text goes on from what that cell acknowledged, or if that was no token, from what it saved."""
+        debt = self._ledger.debts[cell][session]
+        if debt.length:
+            return debt.met_by(text)
+        saved = (_text_on(machine, cell, session) for machine in self._trial.machines.values())
+        return any(each and text[: len(each)] == each for each in saved)
 
     def erased(self, erasure: Erasure) -> None:
         """The command has said that no folder holds those sessions."""
@@ -231,6 +242,8 @@ class Custody:
         what = f"{machine} serves cell {cell} in epoch {epoch}"
         tokens = f"of the {debt.length} acknowledged tokens of {session.hex()}"
         if session in trial.erased and not (epoch == debt.epoch and trial.erasures.unheard(machine, cell, session)):
+            if self._later.wrongly_taken(cell, epoch, session):
+                trial.fail(Harm.LOST, f"{what} without {session.hex()}, which plainly began after its rider's erasure")
             if not any(session in erasure.earlier for erasure in trial.erasures):
                 trial.excused[Excuse.ERASURE_WON].add(session)
         elif text is None:  # a primary that never had it has lost it, and one that saw it acknowledged has expired it

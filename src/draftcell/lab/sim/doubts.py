@@ -58,7 +58,7 @@ class Doubts:
                     self._trial.fail(Harm.EARLY, f"{machine} lacks the text of {session.hex()} that a rider waits for")
 
     def _doubt(self, cell: int) -> tuple[int, tuple[str, ...]] | None:
-        record = self._trial.record(cell)
+        record = self._trial.watch.of_last_recovery(cell)
         return (record.dated, record.unmerged) if record and record.unmerged else None
 
     def _awaited(self, cell: int, session: bytes) -> bool:

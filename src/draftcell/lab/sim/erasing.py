@@ -25,6 +25,7 @@ class EraseCommand:
         self._say = say
         self._phone = str(phone)
         self._packed = owner(self._phone) + trial.world.rng.getrandbits(63).to_bytes(ID_BYTES)
+        self._began_s = trial.now_s
         self._judged = trial.erasures.begin(self._phone, self._packed)
         self._left = [trial.machines[server.name] for server in trial.fleet.servers]
         self._step(self._run())
@@ -62,7 +63,8 @@ class EraseCommand:
         done: list[Callable[[], bool]] = []
         while process.alive and self._trial.now_s < until_s:
             answering = not process.paused and (machine.parent is None or machine.parent.answering)
-            done = done or [erasing(node, self._packed) for node in machine.nodes if answering]
+            age_s = self._trial.now_s - self._began_s
+            done = done or [erasing(node, self._packed, age_s) for node in machine.nodes if answering]
             if answering and all(each() for each in done):
                 self._judged.heard(machine)
                 self._left.remove(machine)

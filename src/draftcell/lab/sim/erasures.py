@@ -19,6 +19,7 @@ class Erasure:
         self.phone = phone
         self.sessions = {bytes.fromhex(row["session"]) for row in admitted}  # which it must take
         self.earlier = earlier  # all that any server had been asked for
+        self.running = cluster.running()  # as it began. A later process may have the erasure without its age.
         self.done = False
         self._store = cluster.store
         self.packed = packed
@@ -87,7 +88,7 @@ class Erasures(list[Erasure]):
     def asked(self, machine: Machine, phone: str, session: bytes) -> None:
         """That server may now make the session afresh."""
         self._owners[session] = phone
-        for erasure in self._of(session):
+        for erasure in self.of(session):
             erasure.asked_again.add(session)
             if not erasure.known_to(machine):
                 self.exposed.add(session)
@@ -112,10 +113,10 @@ class Erasures(list[Erasure]):
     def unheard(self, machine: Machine, cell: int, session: bytes) -> bool:
         """Its rider has been erased, but no word of that has come to this process."""
         reached = self._reached(machine, cell, session)
-        return bool(reached) and not any(reached) and all(erasure.packed for erasure in self._of(session))
+        return bool(reached) and not any(reached) and all(erasure.packed for erasure in self.of(session))
 
     def _reached(self, machine: Machine, cell: int, session: bytes) -> list[bool]:
-        return [bool(each.packed) and each.packed in machine.node_for(cell).erasures for each in self._of(session)]
+        return [bool(each.packed) and each.packed in machine.node_for(cell).erasures for each in self.of(session)]
 
-    def _of(self, session: bytes) -> Iterable[Erasure]:
+    def of(self, session: bytes) -> Iterable[Erasure]:
         return (erasure for erasure in self if erasure.phone == self._owners.get(session))

@@ -32,6 +32,7 @@ class RecordStore:
         self.restored_in = 0  # the era that the last restore began
         self.forgotten: set[bytes] = set()  # the erasures that a restore has ever taken from it
         self.leases: dict[bytes, float] = {}  # by erasure: when its age began
+        self.undated: set[bytes] = set()  # the erasures whose age a server has asked for in vain
         self.puts: Counter[int] = Counter()
         self.reads = 0
         self.swaps = 0
@@ -127,10 +128,12 @@ class RecordClient:
     def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
         world, leases = self._store.world, self._store.leases
         self._store.reads += 1
-        self._call(
+        answered = self._call(
             lambda: partial(done, {each: world.now - leases[each] for each in erasures if each in leases}),
             lambda reason: done({}),
         )
+        if not answered:
+            self._store.undated.update(erasures)
 
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]

@@ -113,6 +113,11 @@ class Watch:
         records = filter(None, (self._records.get(cell), self._cluster.record(cell)))
         return any(name in record.holders for record in records)
 
+    def of_last_recovery(self, cell: int) -> Record | None:
+        """The latest record since the cell was last founded or recovered. A restored store may hold an earlier one."""
+        records = filter(None, (self._cluster.record(cell), self._records.get(cell)))
+        return max(records, key=lambda record: record.dated, default=None)
+
     def store_behind(self, cell: int) -> bool:
         """It was restored or has lost the record, and has not been told of the cell's epoch since."""
         written, stored = self._records.get(cell), self._cluster.store.values.get(cell)
@@ -247,7 +252,7 @@ class Watch:
     def _recorded(self, cell: int, value: bytes) -> None:
         record, before = msgspec.json.decode(value, type=Record), self._records.get(cell)
         if before is not None and record.epoch < before.epoch and before.site and before.quorum:
-            if before.primary in self._running():
+            if before.primary in self._cluster.running():
                 return  # the store has yet to hear of the site's own term
         elif before is not None and record.epoch < before.epoch and not self._cluster.store.tampered:
             self._fail(f"the record of cell {cell} went from epoch {before.epoch} to {record.epoch}")
@@ -255,7 +260,9 @@ class Watch:
             del self._leaders[cell, record.epoch]
         anew = record.quorum or before is None or record.primary not in (before.primary, *before.backers)
         taken = before is not None and record.epoch != before.epoch
-        unvouched = taken and record.skips and self._running().isdisjoint(record.backers)  # it has only disks to go by
+        unvouched = (
+            taken and record.skips and self._cluster.running().isdisjoint(record.backers)
+        )  # it has only disks to go by
         if anew or unvouched:
             self.recovered_in[cell].add(record.epoch)
             if self._served.next_slot(cell) not in self.recoveries[cell][-1:]:
@@ -266,7 +273,7 @@ class Watch:
         self._records[cell] = record
         kept_since = self._cluster.world.now - self._cluster.fleet.retention_s + EXPIRY_MARGIN_S
         self._early.discard((cell, record.primary))
-        for member in self._running().intersection(record.backers):
+        for member in self._cluster.running().intersection(record.backers):
             copy = self._cluster.machines[member.name].node_for(cell).copies[cell]
             early = copy.early or (tuple(record.names) == record.site and copy.in_step_epoch < record.epoch)
             (self._early.add if early else self._early.discard)((cell, member))
@@ -301,7 +308,7 @@ class Watch:
     def _forgotten(self, cell: int, record: Record) -> bool:
         """Its epoch was served by a process that has died, and no disk that answered knows that. So it may recur."""
         leader = self._leaders.get((cell, record.epoch))
-        if leader in (None, record.primary) or leader in self._running():
+        if leader in (None, record.primary) or leader in self._cluster.running():
             return False
         on_disks = self._on_disks(cell, but=record.unmerged)
         return not any(each.epoch >= record.epoch and each.primary != record.primary for each in on_disks)
@@ -312,10 +319,7 @@ class Watch:
         A later recovery is no late swap, though it cannot know the epoch on a disk that it is in doubt of.
         """
         on_disks = self._on_disks(cell, but=record.unmerged if record.term > latest.term else ())
-        return latest.primary in self._running() or any(each.newer_than(record) for each in on_disks)
-
-    def _running(self) -> set[Member]:
-        return {member for machine in self._cluster.machines.values() for member in machine.members}
+        return latest.primary in self._cluster.running() or any(each.newer_than(record) for each in on_disks)
 
     def _on_disks(self, cell: int, but: Container[str] = ()) -> Iterable[Record]:
         machines = (
