@@ -96,7 +96,7 @@ def test_wiping_a_removed_cells_other_holders_costs_their_other_cell_only_what_t
 def test_replies_resume_when_a_primary_and_most_of_a_small_pool_are_lost():
     verifier = {"max_batch": 8, "fixed_ms": 16, "prefill_token_ms": 1, "cache_tokens": 100_000}
     riders = {"count": 24, "prompt_bytes": 2400, "reply_tokens": 3000, "draft_tokens_s": 5}
-    sim = fleet(verifier, riders, 2, 2, servers=8, lend=True)
+    sim = fleet(verifier, riders, 2, 2, servers=8, lend=True, losses=2)
     sim.run_for(20)
     for name in ("s0", "s3", "s4", "s5", "s6", "s7"):
         sim.faults.inject("kill", sim.machines[name])

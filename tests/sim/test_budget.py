@@ -41,7 +41,7 @@ def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover():
     replies = [[0, 16], [50, 129], [90, 424], [100, 1000]]
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8], "reply_tokens": replies}
     groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((200, 37, 37, 75))]
-    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=2)
+    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=2, losses=2)
     lose_a_primary_and_then_a_helper(sim, at_s=22)
 
 
@@ -59,7 +59,7 @@ def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
     verifier = {"max_batch": 8, "fixed_ms": 20, "per_token_ms": 0.8, "prefill_token_ms": 0.8, "cache_tokens": 31_000}
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8]}
     groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((100, 19, 19, 37))]
-    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=seed)
+    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=seed, losses=2)
     lose_a_primary_and_then_a_helper(sim, at_s=20)
 
 

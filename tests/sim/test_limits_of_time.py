@@ -41,7 +41,7 @@ def test_a_train_resumes_in_a_full_cell_that_no_verifier_may_help():
 @known("more-servers-lost-than-planned-for", "resume was broken")
 def test_replies_resume_when_a_primary_and_most_of_its_pool_are_lost():
     verifier = {"max_batch": 8, "fixed_ms": 16, "prefill_token_ms": 1, "cache_tokens": 100_000}
-    sim = fleet(verifier, LONG | {"count": 120, "prompt_bytes": 600}, 2, servers=14, lend=True)
+    sim = fleet(verifier, LONG | {"count": 120, "prompt_bytes": 600}, 2, servers=14, lend=True, losses=2)
     sim.run_for(6)
     for server in (0, *range(3, 14)):
         sim.faults.inject("kill", sim.machines[f"s{server}"])

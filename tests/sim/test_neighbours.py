@@ -34,7 +34,7 @@ def test_a_rider_who_moves_in_does_not_wait_out_a_server_that_accepts_its_dial_a
 
 
 def test_two_busy_neighbours_are_cut_off_together():
-    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True)
+    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True, losses=2)
     repairs = [sim.faults.inject("isolate", cell=cell) for cell in (0, 1)]
     sim.run_for(6)
     for repair in repairs:
@@ -44,7 +44,7 @@ def test_two_busy_neighbours_are_cut_off_together():
 
 @cache
 def ends_of_two_recoveries():
-    sim = cached.running(80, 70, 30, *[15] * 7, servers=10, lend=True)
+    sim = cached.running(80, 70, 30, *[15] * 7, servers=10, lend=True, losses=2)
     lost_s = sim.now_s
     for cell in (0, 1):
         sim.faults.inject("isolate", cell=cell)
@@ -91,7 +91,7 @@ def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadlin
 
 
 def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
-    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True)
+    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True, losses=2)
     for cell in (0, 1):
         sim.faults.inject("isolate", cell=cell)
     heir = sim.machines["s2"]

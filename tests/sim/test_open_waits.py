@@ -49,7 +49,7 @@ def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
     verifier = {"max_batch": 8, "fixed_ms": 300, "jitter": 0.1, "prefill_token_ms": 2.5, "cache_tokens": 40_000}
     groups = [{"cell": cell, "count": count, "prompt_bytes": [100, 300]} for cell, count in enumerate((24, 15, 15, 15))]
     for seed in range(5, 11):
-        sim = fleet(verifier, *groups, servers=4, lend=True, seed=seed)
+        sim = fleet(verifier, *groups, servers=4, lend=True, seed=seed, losses=2)
         sim.run_for(8)
         sim.faults.inject("kill")
         sim.run_for(5)

@@ -31,6 +31,7 @@ def running(*crowds, servers=3, standbys=2, lend=False, for_s=25, policy="flow",
         "servers": servers,
         "standbys": standbys,
         "lend": lend,
+        "losses": verifier.pop("losses", 1),
         "prefix_bytes": {"trips": prefix},
     }
     plan |= {"uplink": {"capacity_mbit_s": 40}, "verifier": VERIFIER | verifier, "phones": phones}
@@ -115,7 +116,7 @@ def test_busy_neighbours_share_a_recovery_and_keep_only_part_of_the_text_warm():
 
 @pytest.mark.parametrize(("kind", "after_s"), [("kill", 1), ("pause", 1.5), ("kill", 6), ("pause", 6)])
 def test_a_helper_may_be_lost_during_a_recovery_or_after_it(kind, after_s):
-    sim = shared(running, 70, *[15] * 6, servers=7, lend=True)
+    sim = shared(running, 70, *[15] * 6, servers=7, lend=True, losses=2)
     assert live_s(sim) > 8
     repairs = [sim.faults.inject("kill")]
     sim.run_for(after_s)

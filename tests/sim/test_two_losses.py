@@ -9,7 +9,7 @@ from simulated import fleet, flowing
 def test_every_reply_resumes_in_time(lend, prefill_token_ms, standby):
     verifier = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": prefill_token_ms, "cache_tokens": 100_000}
     riders = [{"cell": cell, "count": 25, "prompt_bytes": [200, 800], "reply_tokens": [100, 400]} for cell in range(4)]
-    sim = fleet(verifier, *riders, servers=4, lend=lend)
+    sim = fleet(verifier, *riders, servers=4, lend=lend, losses=2)
     sim.run_for(18)
     assert {phone // 25 for phone in flowing(sim)} == {0, 1, 2, 3}
     for name in "s0", standby:
@@ -21,7 +21,7 @@ def test_every_reply_resumes_in_time(lend, prefill_token_ms, standby):
 def stations(cells, servers, verifier, riders):
     verifier = {"max_batch": 8, "fixed_ms": 60, "prefill_token_ms": 2.5, "cache_tokens": 100_000} | verifier
     riders = {"count": 25, "prompt_bytes": [200, 800], "reply_tokens": [100, 400]} | riders
-    return fleet(verifier, *(riders | {"cell": cell} for cell in range(cells)), servers=servers, lend=True)
+    return fleet(verifier, *(riders | {"cell": cell} for cell in range(cells)), servers=servers, lend=True, losses=2)
 
 
 def lose_two(sim, at_s):

@@ -42,7 +42,7 @@ class Checker:
         self.erased: set[str] = set()  # sessions that the simulator's operator may have erased
         self.phones: list[PhoneSpec] = draw_phones(scenario)
         self.verdicts = Verdicts()
-        self.waits = Waits(self.verdicts, scenario.cells, policy in BASELINES, clock_slack_s, waits_from_s)
+        self.waits = Waits(self.verdicts, scenario, policy in BASELINES, clock_slack_s, waits_from_s)
         self.tally = Tally(scenario)
         self.replies: dict[str, Reply] = {}
         self._served_cells: set[int] = set()

@@ -3,6 +3,7 @@
 A wait may end up to 5 s after a fault of its primary, unless it had passed 2 s when the fault came. That covers a wait
 in progress at the fault or begun within 0.25 s of it, and the one that ends with the session's first new token from a
 later epoch: a primary that wakes loses nothing by sending what it has saved. A move is such a fault for its rider.
+So, for every cell, is a loss beyond those that its pool keeps room for (`losses`).
 """
 
 from collections import Counter, defaultdict
@@ -12,8 +13,10 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from draftcell.lab.check.events import KILLS_ALL, Fault, Repair
+from draftcell.lab.check.losses import Losses
 from draftcell.lab.check.replies import Reply
 from draftcell.lab.check.verdicts import Verdicts
+from draftcell.lab.scenario.spec import Scenario
 
 LONGEST_WAIT_S = 2.0
 RESUME_WITHIN_S = 5.0
@@ -56,7 +59,7 @@ class Stroke(NamedTuple):
     outage: Outage
     earns_time: bool
     epoch: int  # the cell's at the fault
-    powered: bool = False  # other servers lost their power, so its time counts from the fault
+    powered: bool = False  # it struck other servers than the cell's primary, so its time counts from the fault
 
     @property
     def counted_from_s(self) -> float:
@@ -65,7 +68,7 @@ class Stroke(NamedTuple):
 
 class Waits:
     def __init__(
-        self, verdicts: Verdicts, cells: list[int], baseline: bool, clock_slack_s: float, from_s: float
+        self, verdicts: Verdicts, scenario: Scenario, baseline: bool, clock_slack_s: float, from_s: float
     ) -> None:
         self.from_s = from_s
         self.sooner_s: dict[int, float] = {}  # in place of that, for some cells
@@ -77,7 +80,8 @@ class Waits:
         self.handovers: Counter[int] = Counter()
         self.moved_early = 0  # cells that had changed primaries before the history began
         self._verdicts = verdicts
-        self._cells = cells
+        self._cells = scenario.cells
+        self._losses = Losses(scenario)
         self._baseline = baseline
         self._slack_s = clock_slack_s
         self._by_cell: defaultdict[int, list[Stroke]] = defaultdict(list)
@@ -85,12 +89,20 @@ class Waits:
 
     def fault(self, fault: Fault) -> None:
         outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
+        unrepaired = [each.fault for each in self.outages if fault.t < each.repaired_s + SETTLES_IN_S]
         self.outages.append(outage)
+        strokes: dict[int, Stroke] = {}
         others = self._cells if fault.kind in KILLS_ALL else fault.leads
         for cell in others if fault.cell is None else {fault.cell, *others}:
             earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
             powered = bool(fault.servers) and cell not in fault.leads
-            self._by_cell[cell].append(Stroke(outage, earns_time, self._epochs.get(cell, 0), powered))
+            strokes[cell] = Stroke(outage, earns_time, self._epochs.get(cell, 0), powered)
+        if self._losses.beyond_the_room(fault, unrepaired):
+            for cell in self._cells:
+                if cell not in strokes or not strokes[cell].earns_time:
+                    strokes[cell] = Stroke(outage, True, self._epochs.get(cell, 0), powered=True)
+        for cell, stroke in strokes.items():
+            self._by_cell[cell].append(stroke)
 
     def repair(self, repair: Repair) -> None:
         for outage in self.outages:
