@@ -134,6 +134,27 @@ def test_messages_sent_in_one_burst_each_pay_their_overhead(tmp_path, secure):
     assert 0.1 + 100 * (2 + 6 + 52) / 10_000 <= uvloop.run(scene()) < 3
 
 
+@pytest.mark.parametrize("secure", [False, True])
+def test_what_a_phone_sent_just_before_closing_reaches_the_server(tmp_path, secure):
+    async def scene():
+        async with rig(tmp_path, secure) as made:
+            server, port = Inbox(), made.fleet.servers[1].port
+
+            def greet(link):
+                link.send(b"open")
+                return server
+
+            with closing(await listen(LOOPBACK, port, greet, tls=server_context(made.fleet.tls))):
+                link, inbox = made.dial(port=port)
+                await inbox.next()
+                assert await made.share({"1": 1000})  # so the message is on the air for 0.2 s
+                link.send(bytes(1000))
+                link.close()
+                return await server.next(), await server.next()
+
+    assert uvloop.run(scene()) == (bytes(1000), "the other end closed the link")
+
+
 def test_only_phone_ports_can_be_reached_and_a_refusal_is_free(tmp_path):
     async def scene():
         async with rig(tmp_path) as made:

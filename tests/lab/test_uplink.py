@@ -105,6 +105,16 @@ def test_a_close_drops_the_queue_but_not_what_has_left():
     assert radio.until(10) == pytest.approx({"left": 2, "other link": 2.5})
 
 
+def test_what_a_phone_sent_before_it_closed_is_charged_and_arrives_ahead_of_the_news():
+    radio = Radio({"a": 1000})
+    pipe = radio.send("on the air", 950, round_trip_ms=200)
+    radio.send("queued", 950, pipe=pipe)
+    pipe.finish(partial(radio.note, "closed"))
+    radio.send("too late", 1, pipe=pipe)
+    assert list(radio.until(10)) == ["on the air", "queued", "closed"]
+    assert radio.arrived == pytest.approx({"on the air": 1.1, "queued": 2.1, "closed": 2.1})
+
+
 def test_late_timers_cost_no_airtime():
     class Late(World):
         def call_at(self, when, callback):

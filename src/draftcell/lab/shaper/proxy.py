@@ -58,11 +58,6 @@ class _End(asyncio.Protocol):
             else:
                 self.transport.pause_reading()
 
-    def hang_up(self) -> None:
-        """Drop what the phone had queued. The other end learns of the close after what was already on its way."""
-        self.pipe.close()
-        self.pipe.down(self.other.close)
-
     def close(self) -> None:
         self.transport.close()
         if self.transport.get_write_buffer_size():
@@ -73,18 +68,24 @@ class _ServerEnd(_End):
     def __init__(self, phone: "PhoneEnd") -> None:
         super().__init__()
         self.other, self.pipe = phone, phone.pipe
+        self.answered = False
 
     def data_received(self, data: bytes) -> None:
+        self.answered = True
         self.held_bytes += len(data) + BOOKKEEPING_BYTES
         self.pipe.down(partial(self.arrive, data))
         if self.blocked or self.held_bytes >= MOST_HELD_BYTES:
             self.pump()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.hang_up()
+        """Drop what the phone had queued. It learns of the close after what was already on its way down."""
+        self.pipe.close()
+        self.pipe.down(self.other.close)
 
 
 class PhoneEnd(_End):
+    other: _ServerEnd
+
     def __init__(self, route: Route, everyone: set["PhoneEnd"], off_air: bool) -> None:
         super().__init__()
         self.stranded = False  # at an address that the phone no longer has
@@ -138,7 +139,9 @@ class PhoneEnd(_End):
         self._everyone.discard(self)
         self._deadline.cancel()
         if self._joined:
-            self.hang_up()
+            if not self.other.answered:
+                self.pipe.close()  # a dial that is given up before its handshake is answered sends no more
+            self.pipe.finish(self.other.close)
         elif self._dialling is not None:
             self._dialling.cancel()
 

@@ -9,6 +9,7 @@ Events are replayed at their exact times, so a late timer delays an arrival but 
 
 from collections import Counter, deque
 from collections.abc import Callable
+from functools import partial
 from heapq import heapify, heappop, heappush
 from math import inf
 from random import Random
@@ -22,6 +23,11 @@ MOST_WITHOUT_SHARE = 0.01
 FADE_S = 2.0
 
 Arrival = Callable[[], object]
+
+
+def _in_order(first: Arrival, second: Arrival) -> None:
+    first()
+    second()
 
 
 class Fading:
@@ -68,8 +74,12 @@ class Pipe:
         """Call back after half the round trip. This works on a closed pipe too, to carry the news of the close."""
         self.uplink.delay(self.delay_s, arrive)
 
+    def finish(self, arrive: Arrival) -> None:
+        """The phone has closed its socket. As in TCP, what it had sent still goes up, and the news follows that."""
+        self.uplink.finish(self, arrive)
+
     def close(self) -> None:
-        """Drop what is waiting to go up. Messages that have wholly left the phone still arrive."""
+        """The connection broke, so drop what is waiting to go up. What has wholly left the phone still arrives."""
         self.uplink.close(self)
 
 
@@ -157,13 +167,19 @@ class Uplink:
         if when < self._wake_at:
             self._arm()
 
+    def finish(self, pipe: Pipe, arrive: Arrival) -> None:
+        self._advance()
+        self._take_no_more(pipe)
+        if pipe.queue:
+            size_bytes, last = pipe.queue[-1]
+            pipe.queue[-1] = size_bytes, partial(_in_order, last, arrive)
+        else:
+            self.delay(pipe.delay_s, arrive)
+        self._arm()
+
     def close(self, pipe: Pipe) -> None:
         self._advance()
-        if not pipe.closed:
-            self._pipes[pipe.phone] -= 1
-            if not self._pipes[pipe.phone]:
-                del self._pipes[pipe.phone]
-        pipe.closed = True
+        self._take_no_more(pipe)
         if pipe.queue:
             pipe.queue.clear()
             sender = self._senders[pipe.phone]
@@ -173,6 +189,13 @@ class Uplink:
                 self._next_packet(sender, pipe.phone)
         self._sweep()
         self._arm()
+
+    def _take_no_more(self, pipe: Pipe) -> None:
+        if not pipe.closed:
+            self._pipes[pipe.phone] -= 1
+            if not self._pipes[pipe.phone]:
+                del self._pipes[pipe.phone]
+        pipe.closed = True
 
     def _left_s(self, sender: _Sender) -> float:
         """The airtime that its packet still needs."""

@@ -53,7 +53,7 @@ class End:
         "_carry",
         "_early",
         "_greeting",
-        "_on_close",
+        "_on_break",
         "_process",
         "_reading",
         "_receiver",
@@ -66,13 +66,13 @@ class End:
     far: "End"
     address = ""
 
-    def __init__(self, host: Host, carry: Carrier, on_close: Callback | None = None) -> None:
+    def __init__(self, host: Host, carry: Carrier, on_break: Callback | None = None) -> None:
         self.open = False
         self.reached = self._reading = True
         self.host = host
         self._process: Process | None = None
         self._carry = carry
-        self._on_close = on_close
+        self._on_break = on_break
         self._receiver: Receiver | None = None
         self._early: list[bytes] | None = None  # set until the handshake is over
         self._tap: Tap | None = None
@@ -106,6 +106,9 @@ class End:
         self._reading = on
 
     def close(self, reason: str = "") -> None:
+        """What it has sent still arrives, unless the link had yet to open."""
+        if self._early is not None:
+            self._drop_unsent()
         if self.open:
             self._shut()
             self._carry(0, partial(self.far.broken, reason or "the other end closed the link"))
@@ -119,6 +122,8 @@ class End:
             self.close(LOST)
 
     def broken(self, reason: str = LOST) -> None:
+        """Whatever it has yet to send is dropped, even if it had closed first."""
+        self._drop_unsent()
         if self.open:
             self._shut()
             self._run(partial(self._tell_closed, reason))
@@ -190,11 +195,13 @@ class End:
         else:
             self._process.run(self, callback)
 
+    def _drop_unsent(self) -> None:
+        if self._on_break is not None:
+            self._on_break()
+
     def _open(self) -> None:
         self.open, self._process, self.host.ends[self] = True, self.host.process, None
 
     def _shut(self) -> None:
         self.open = False
         self.host.ends.pop(self, None)
-        if self._on_close is not None:
-            self._on_close()

@@ -80,12 +80,12 @@ class Station:
         return end
 
     def _up(self, pipe: Pipe, onward: Retransmitter, size_bytes: int, arrive: Callback) -> None:
-        """What has left the phone is retransmitted to the server, even after the phone has closed the link."""
+        """What the phone has sent goes on to the server, even after the phone has closed the link."""
         arrive = partial(self._pass, onward, arrive)
         if size_bytes:
             pipe.up(size_bytes, arrive)
         else:
-            pipe.down(arrive)  # the news of a close costs no airtime
+            pipe.finish(arrive)  # the news of a close costs no airtime
 
     def _pass(self, onward: Retransmitter, arrive: Callback) -> None:
         if self.relay.paused:
