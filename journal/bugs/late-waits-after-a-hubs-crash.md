@@ -75,12 +75,12 @@ The rest are not refused, since `Guard.shut` looks only at the loss of one serve
 
 **The late waits may be a mistake of the bench.** Every one spanned the change of primary in one of the dead hub's cells, and ended within 4 s of the crash, so it should have had 5 s. Longer ones were excused in the other runs.
 The bench asks who leads just before a fault, and waits 0.5 s for answers (`LOOK_WITHIN_S`). A hub that answers later is left out of `leads`, and its cells earn no time. The `fault` events were not kept, so this is not proved. Nor does it explain the run above that broke the 5 s.
+The bench now takes the primary of such a cell from its record, which needs no answer from the hub and does not put the fault off. `test_a_fault_lists_the_cells_of_a_server_that_was_too_busy_to_say_what_it_leads` in `tests/cluster/test_real_stations.py` shows the mistake and the fix.
 
 Time ran out before any fix. Removing the rule would let riders be late after two losses, so it stays. These are left to try:
 
 - Refuse newcomers while the forecast of two losses fails, so that they hold no room.
 - Count a server that is already dead as one of the two.
-- Have the bench ask again until every running server has answered.
 
 ## The tests
 

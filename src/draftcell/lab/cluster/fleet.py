@@ -93,8 +93,11 @@ class Cluster:
             for part in range(parts)
         ]
 
+    def awake(self, server: str) -> bool:
+        return self.servers[server].running and server not in self.paused
+
     async def look(self) -> dict[int, Lead]:
-        up = [each for each in self.fleet.servers if self.servers[each.name].running and each.name not in self.paused]
+        up = [each for each in self.fleet.servers if self.awake(each.name)]
         return await find_leads(self.admin, up, LOOK_WITHIN_S)
 
     async def _ready(self, within_s: float) -> None:

@@ -7,8 +7,10 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 
 from draftcell.errors import UserError
-from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
+from draftcell.lab.cluster.fleet import FLEET_FILE, LOOK_WITHIN_S, Cluster
 from draftcell.lab.cluster.processes import DRAFTCELL
+from draftcell.protocol.peer import Record
+from draftcell.records.lineage import decoded
 
 
 @asynccontextmanager
@@ -37,6 +39,16 @@ async def record_replaced(cluster: Cluster, cell: int, value: bytes | None) -> A
         await cluster.etcd.call("kv/put", {"key": _key(cluster, cell), "value": b64encode(value).decode()})
     yield
     await cluster.children.start("recover", *DRAFTCELL, "recover", cell, "--fleet", cluster.folder / FLEET_FILE).ended()
+
+
+async def named_primary(cluster: Cluster, cell: int) -> str | None:
+    """The server that the cell's record names, if it has one and the store answers at once."""
+    try:
+        async with asyncio.timeout(LOOK_WITHIN_S):
+            record = decoded(await read(cluster, cell), Record)
+    except (TimeoutError, UserError, sqlite3.Error):
+        return None
+    return record.primary.name if record else None
 
 
 async def read(cluster: Cluster, cell: int) -> bytes | None:

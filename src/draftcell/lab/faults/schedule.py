@@ -14,6 +14,7 @@ from draftcell.history import History
 from draftcell.lab.cluster.fleet import Cluster
 from draftcell.lab.cluster.leads import Lead
 from draftcell.lab.faults.kinds import Damage
+from draftcell.lab.faults.records import named_primary
 from draftcell.lab.scenario.spec import NOT_OF_SERVERS, Fault, Scenario
 from draftcell.lab.scenario.struck import cells_struck
 from draftcell.ports import Clock
@@ -65,7 +66,18 @@ class Faults:
         if self._over.is_set():
             return
         leads, servers = await self._aim(faults)
-        await asyncio.gather(*map(self._strike, faults, servers, copies, [leads] * len(faults)))
+        primaries = await self._primaries(leads)
+        await asyncio.gather(*map(self._strike, faults, servers, copies, [primaries] * len(faults)))
+
+    async def _primaries(self, leads: dict[int, Lead]) -> dict[int, str]:
+        """Who leads each cell. A busy server may not have said so in time, and then the cell's record tells."""
+        primaries = {cell: lead.server for cell, lead in leads.items()}
+        unknown = [cell for cell in self._scenario.cells if cell not in leads]
+        named = await asyncio.gather(*(named_primary(self._cluster, cell) for cell in unknown))
+        for cell, name in zip(unknown, named, strict=True):
+            if name is not None and self._cluster.awake(name):
+                primaries[cell] = name
+        return primaries
 
     async def _copy(self, fault: Fault, fresh: bool) -> dict[str, Path]:
         """For each server that the fault may strike, where its folder has been copied to."""
@@ -97,9 +109,11 @@ class Faults:
                 return leads, servers
             await asyncio.sleep(0.05)
 
-    async def _strike(self, fault: Fault, server: str | None, copies: dict[str, Path], leads: dict[int, Lead]) -> None:
+    async def _strike(
+        self, fault: Fault, server: str | None, copies: dict[str, Path], primaries: dict[int, str]
+    ) -> None:
         if fault.servers:
-            await self._strike_servers(fault, fault.servers, copies, leads)
+            await self._strike_servers(fault, fault.servers, copies, primaries)
             return
         if server is None and fault.kind not in WITHOUT_SERVER:
             self._say(f"{fault.kind} is left out: cell {fault.cell} has no {fault.target}")
@@ -108,7 +122,7 @@ class Faults:
             server = f"s{self._scenario.homes[fault.cell]}"
         keys = {"kind": fault.kind, "target": fault.target, "cell": fault.cell, "server": int(server[1:])}
         alone = fault.kind not in WITHOUT_SERVER
-        led = sorted(cell for cell, lead in leads.items() if alone and lead.server == server)
+        led = sorted(cell for cell, name in primaries.items() if alone and name == server)
         what = f"{fault.kind} of {server}, the {fault.target}" if alone else fault.kind
         struck = self._clock.time()
         self._history.add(struck, "fault", **keys, leads=led)
@@ -117,11 +131,11 @@ class Faults:
         self._say(f"{fault.kind} is over")
 
     async def _strike_servers(
-        self, fault: Fault, numbers: tuple[int, ...], copies: dict[str, Path], leads: dict[int, Lead]
+        self, fault: Fault, numbers: tuple[int, ...], copies: dict[str, Path], primaries: dict[int, str]
     ) -> None:
         names, struck = [f"s{number}" for number in numbers], self._clock.time()
         up = [name for name, server in self._cluster.servers.items() if server.running]
-        led = cells_struck(self._cluster.fleet, fault.kind, names, {n: lead.server for n, lead in leads.items()}, up)
+        led = cells_struck(self._cluster.fleet, fault.kind, names, primaries, up)
         self._history.add(struck, "fault", kind=fault.kind, servers=numbers, leads=led)
         self._say(f"{fault.kind} of {', '.join(names)}")
         of_one = replace(fault, kind="kill") if fault.kind == "power_cut" else fault
