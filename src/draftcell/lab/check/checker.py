@@ -260,6 +260,7 @@ class Checker:
         if not self._audited:
             self._models.asked(ask, self._caches.prefixes)
         self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
+        self.tally.asked(reply, ask.t)
 
     def _admit(self, reply: Reply, t: float) -> None:
         if reply.admitted_s is not None:
@@ -271,6 +272,7 @@ class Checker:
         reply.admitted_s = reply.progress_s = t
         self._waiting[reply.phone] = reply
         self._shares.admit(reply.phone, reply.cell, t)
+        self.tally.admitted(reply)
         self.tally.seat(reply.cell, t, 1)
         self._refusals.seated(reply, reply.cell)
 

@@ -17,6 +17,7 @@ from draftcell.lab.check.darkness import FirstWait
 from draftcell.lab.check.replies import Reply, stated_reply, text_tokens
 from draftcell.lab.check.verdicts import Promise, Verdict
 from draftcell.lab.check.waits import Outage
+from draftcell.lab.report.on_time import Reader
 from draftcell.lab.report.tally import Work
 
 SUFFIX = ".part"
@@ -53,6 +54,7 @@ class Part(Struct):
     window_tokens: list[int]
     first_tokens_s: list[tuple[int, FirstWait]]
     reply_times_s: dict[int, list[float]]
+    readers: dict[str, Reader]
     left_s: dict[int, float]
     cells_with_shares: set[int]
     seat_changes: dict[int, list[int]]
@@ -92,6 +94,7 @@ class PartChecker(Checker):
             window_tokens=tally.window_tokens,
             first_tokens_s=tally.first_tokens_s,
             reply_times_s=tally.reply_times_s,
+            readers=tally.readers,
             left_s=tally.left_s,
             cells_with_shares=tally.cells_with_shares,
             seat_changes=tally.seat_changes,
@@ -147,6 +150,7 @@ class PartChecker(Checker):
         tally.window_tokens = [sum(both) for both in zip(tally.window_tokens, part.window_tokens, strict=True)]
         tally.first_tokens_s += part.first_tokens_s
         tally.reply_times_s |= part.reply_times_s
+        tally.readers |= part.readers
         tally.left_s |= part.left_s
         tally.cells_with_shares |= part.cells_with_shares
         tally.work |= part.work

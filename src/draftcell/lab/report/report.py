@@ -9,19 +9,20 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
+from msgspec.structs import asdict
 
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.check.darkness import FirstWait
 from draftcell.lab.check.events import KILLS, Event, Load
 from draftcell.lab.check.verdicts import Promise, Verdict
 from draftcell.lab.check.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
+from draftcell.lab.report.on_time import READING_TOKENS_S, Punctuality, punctuality
 from draftcell.lab.report.resumes import FaultReport, Worst, fault_reports, worst_by_group
 from draftcell.lab.report.tally import WINDOW_S, Work
 from draftcell.lab.report.times import Times
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario
 
-READING_TOKENS_S = 5.0
 LEAST_STAY_S = 2.0  # a phone that was there for less of the measured time has no rate to speak of
 
 
@@ -72,7 +73,7 @@ class ProcessReport(Struct):
     peak_memory_mb: float
 
 
-class Report(Struct, kw_only=True):
+class Report(Punctuality, kw_only=True):
     held: bool
     policy: str
     goodput_tokens_s: float
@@ -107,8 +108,8 @@ class Report(Struct, kw_only=True):
     verifiers: list[VerifierReport]
     load_lateness_s: Times | None
     shaper_lateness_s: Times | None
-    processes: list[ProcessReport] = []  # the runner fills in these two
-    extra: dict[str, Any] = {}
+    processes: list[ProcessReport] = field(default_factory=list)  # the runner fills in these two
+    extra: dict[str, Any] = field(default_factory=dict)
     worst_cell: CellReport  # the one with the least goodput
     cells: list[CellReport]
     phones: list[PhoneReport]
@@ -148,7 +149,9 @@ def measure(checker: Checker) -> Report:
     rates = _rates(phones)
     early = (_rate(spec, tally.phone_tokens_before_fault, tally.first_fault_s, checker) for spec in checker.phones)
     faults = fault_reports(waits.outages, checker.phones)
+    prefilled = sum(work.prefilled_in_all for work in tally.work.values())
     return Report(
+        **asdict(punctuality(tally.readers.values(), tally.left_s, prefilled, scenario)),
         held=all(verdict.held for verdict in verdicts.values()),
         policy=policy,
         goodput_tokens_s=round(tally.cell_tokens.total() / _measured_s(scenario), 2),

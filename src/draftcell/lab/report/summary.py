@@ -44,6 +44,8 @@ def _figures(report: Report) -> Table:
         before = f"{report.goodput_before_fault_tokens_s:,.0f} tokens/s, {report.refusals_before_fault:,} refusals"
         slowest, first = report.slowest_5_percent_before_fault_tokens_s, report.first_token_before_fault_s
         table.add_row("Before any fault", f"{before}; slowest 5% {slowest:.2f}, first token p99 {first.p99:.2f} s")
+    if report.counted_asks:
+        _add_punctuality(table, report)
     if len(report.cells) > 1:
         worst, mean = report.worst_cell, report.goodput_tokens_s / len(report.cells)
         table.add_row("Worst cell", f"{worst.goodput_tokens_s:,.0f} tokens/s in cell {worst.cell}; mean {mean:,.0f}")
@@ -79,6 +81,14 @@ def _figures(report: Report) -> Table:
     for who, late in _lateness(report).items():
         table.add_row(f"{who} ran late", f"median {late.p50 * 1000:.1f} ms, p99 {late.p99 * 1000:.0f} ms")
     return table
+
+
+def _add_punctuality(table: Table, report: Report) -> None:
+    """The figures have the names that they have in report.json."""
+    on_time = f"[bold]on_time {report.on_time:.1%}[/] of {report.counted_asks:,} asks"
+    table.add_row("Riders", f"{on_time}, on_time_answers_s {report.on_time_answers_s:,.1f}")
+    table.add_row("", f"calm_on_time {report.calm_on_time:.1%}, final_on_time {report.final_on_time:.1%}")
+    table.add_row("", f"whole {report.whole:.1%}, parked {report.parked:.1%}, prefill_ratio {report.prefill_ratio:.2f}")
 
 
 def _lateness(report: Report) -> dict[str, Times]:

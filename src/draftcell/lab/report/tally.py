@@ -8,6 +8,7 @@ from msgspec import Struct
 from draftcell.lab.check.darkness import FirstWait
 from draftcell.lab.check.events import KILLS, Batch
 from draftcell.lab.check.replies import Reply
+from draftcell.lab.report.on_time import Reader
 from draftcell.lab.scenario.spec import Scenario
 
 WINDOW_S = 5.0
@@ -22,6 +23,7 @@ class Work(Struct):
     prefilled: int = 0
     most_cached: int = 0
     busy_s: float = 0.0
+    prefilled_in_all: int = 0  # this alone counts the warm-up too
 
 
 class Tally:
@@ -43,13 +45,21 @@ class Tally:
         self.refusals: Counter[int] = Counter()
         self.reasons: Counter[str] = Counter()  # of those refusals
         self.put_off: Counter[str] = Counter()  # why admitted replies were told to wait
+        self.readers: dict[str, Reader] = {}  # by session
         self.left_s: dict[int, float] = {}
         self.cells_with_shares: set[int] = set()
         self.work: defaultdict[int, Work] = defaultdict(Work)
         # For each cell, how the number of admitted phones changed on the way to each whole second.
         self.seat_changes: defaultdict[int, list[int]] = defaultdict(lambda: [0] * self._seconds)
 
+    def asked(self, reply: Reply, t: float) -> None:
+        self.readers.setdefault(reply.session, Reader(reply.phone, t, reply.prompt_tokens))
+
+    def admitted(self, reply: Reply) -> None:
+        self.readers[reply.session].admitted = True
+
     def shown(self, reply: Reply, t: float, tokens: int, first: bool) -> None:
+        self.readers[reply.session].read(t, tokens, reply.shown >= reply.length)
         if first:
             self.first_tokens_s.append((reply.phone, (reply.cell, reply.asked_s, t)))
         if 0 <= t < self._to_s:
@@ -62,6 +72,7 @@ class Tally:
                     self.phone_tokens_before_fault[reply.phone] += tokens
 
     def refused(self, reply: Reply, t: float, reason: str) -> None:
+        self.readers[reply.session].refused(t)
         self.reasons[reason] += 1
         self.refusals[reply.phone] += 1
         if t < self.first_fault_s:
@@ -73,6 +84,7 @@ class Tally:
 
     def batch(self, batch: Batch) -> None:
         work = self.work[batch.server]
+        work.prefilled_in_all += batch.prefilled
         work.busy_s += max(min(batch.end, self._to_s) - max(batch.t, self._from_s), 0)
         if self._from_s <= batch.t < self._to_s:
             work.batches += 1
