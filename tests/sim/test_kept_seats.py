@@ -75,6 +75,7 @@ def test_a_phone_that_lies_about_its_wait_gets_no_more_turns():
 def test_a_silent_crowds_seats_do_not_keep_its_text_beyond_the_retention():
     sim = running({"count": 12, "reply_tokens": 3000}, retention_s=30)
     for rider in sim.riders.values():
+        rider.phone.links.close()  # first, so that it cannot say goodbye
         rider.leave()
     sim.run_for(30 + SEAT_KEPT_S)
     assert sim.primary().node.stored(0) == []
@@ -113,6 +114,7 @@ def test_a_silent_crowd_yields_to_a_rider_in_mid_reply_once_its_usual_time_is_up
         sim.riders[phone].phone.links.send(CALL)  # or one that was resting would have been silent for longer
     sim.run_for(0.2)
     for phone in range(12):
+        sim.riders[phone].phone.links.close()  # first, so that it cannot say goodbye
         sim.riders[phone].leave()
     sim.run_for(silent_s)
     mover = Probe(sim)
