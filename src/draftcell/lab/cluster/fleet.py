@@ -1,4 +1,4 @@
-"""A whole fleet as real processes on this machine: servers, shapers and, where needed, etcd and the relay."""
+"""A whole fleet as real processes on this machine: servers, shapers and, where needed, etcd and relays."""
 
 import asyncio
 import time
@@ -31,6 +31,7 @@ ETCD_MEMBERS = 3
 READY_WITHIN_S = 90.0
 LOOK_WITHIN_S = 0.5
 PHONES_A_PROCESS = 250
+SERVERS_A_RELAY = 12
 FLEET_FILE = "fleet.toml"
 
 
@@ -45,7 +46,7 @@ class Cluster:
         self.servers: dict[str, Child] = {}
         self.shapers: dict[int, Child] = {}
         self.shaper_ports: dict[int, int] = {}
-        self.relay: Child | None = None
+        self.relays: list[Child] = []
         self.etcd: LocalEtcd | None = None
         self.paused: set[str] = set()
         # Real verifiers that share cores slow each other, just when a failover needs them most.
@@ -58,13 +59,20 @@ class Cluster:
     def data(self, server: str) -> Path:
         return self.folder / server
 
-    async def start_relay(self, round_trip_ms: float, every_server: bool = True, cut: Iterable[str] = ()) -> None:
-        """It carries the links between servers, if `every_server`, and all that crosses the backhauls of `cut`."""
+    async def start_relays(self, round_trip_ms: float, every_server: bool = True, cut: Iterable[str] = ()) -> None:
+        """They carry the links between servers, if `every_server`, and all that crosses the backhauls of `cut`.
+
+        A large fleet sends more than one core can pass on in time, so its routes are dealt out among several.
+        """
         self.routes = [Route(next(self._ports), *path) for path in paths(self.fleet, round_trip_ms, every_server, cut)]
-        plan = self.folder / "relay.json"
-        plan.write_bytes(msgspec.json.encode(self.routes))
-        self.relay = self.children.start("relay", *MODULE, "draftcell.lab.faults.relay", plan)
-        await self.relay.listening((LOOPBACK, self.routes[-1].port))
+        count = min(ceil(len(self.fleet.servers) / SERVERS_A_RELAY), len(self.routes))
+        parts = [self.routes[number::count] for number in range(count)]
+        for number, routes in enumerate(parts):
+            plan = self.folder / f"relay{number}.json"
+            plan.write_bytes(msgspec.json.encode(routes))
+            self.relays.append(self.children.start(f"relay{number}", *MODULE, "draftcell.lab.faults.relay", plan))
+        for relay, routes in zip(self.relays, parts, strict=True):
+            await relay.listening((LOOPBACK, routes[-1].port))
 
     async def start(self, *, rigged: bool = False, within_s: float = READY_WITHIN_S) -> None:
         """Return once every cell is served and has all its standbys."""
@@ -154,6 +162,6 @@ async def cluster_for(
         cuts = (fault.servers or range(scenario.servers) for fault in scenario.faults if fault.kind == CUT)
         cut = {f"s{number}" for numbers in cuts for number in numbers}
         if (every_server := bool(kinds & RELAYED or scenario.station_round_trip_ms)) or cut:
-            await cluster.start_relay(scenario.station_round_trip_ms, every_server, cut)
+            await cluster.start_relays(scenario.station_round_trip_ms, every_server, cut)
         await cluster.start(rigged=bool(kinds & RIGGED or (cut and not members)))
         yield cluster

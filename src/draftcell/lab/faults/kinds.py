@@ -86,7 +86,7 @@ class Damage:
             case "new_address":
                 return _awaitable(self._on_the_air(fault, signal.SIGRTMIN + 2))
             case "partition" | "mute" | "deafen":
-                return _awaitable(self._holding(fault.kind, server, lambda _: self._tell_relay()))
+                return _awaitable(self._holding(fault.kind, server, lambda _: self._tell_relays()))
             case "backhaul_cut":
                 return _awaitable(self._cut_off(server))
             case "full_disk" | "slow_disk" | "hang_verifier" | "clock_jump":
@@ -147,7 +147,7 @@ class Damage:
     @contextmanager
     def _cut_off(self, server: str) -> Iterator[None]:
         def switch(name: str, on: bool) -> None:
-            self._tell_relay()
+            self._tell_relays()
             self._tell_rig(name)
 
         with ExitStack() as held:
@@ -155,7 +155,7 @@ class Damage:
                 held.enter_context(self._holding(CUT, name, partial(switch, name)))
             yield
 
-    def _tell_relay(self) -> None:
+    def _tell_relays(self) -> None:
         held, names = self._held, list(self._cluster.servers)
         silent = {name for name in names if held["partition", name] or held["mute", name]}
         deaf = {name for name in names if held["partition", name] or held["deafen", name]}
@@ -163,8 +163,8 @@ class Damage:
         for station in (station_of(self._cluster.fleet, name) for name in names if held[CUT, name]):
             crossing = (way for way in self._cluster.routes if (way.source in station) != (way.target in station))
             cut += [ends for way in crossing for ends in ((way.source, way.target), (way.target, way.source))]
-        if self._cluster.relay:
-            self._cluster.relay.tell(msgspec.json.encode(cut))
+        for relay in self._cluster.relays:
+            relay.tell(msgspec.json.encode(cut))
 
     def _tell_rig(self, server: str) -> None:
         in_force = [kind for kind in (*RIGGED, CUT) if self._held[kind, server]]

@@ -2,26 +2,31 @@
 
 Each line on standard input lists the directions that are now cut, as [from, to] pairs of names. A cut direction is
 silent. Nothing passes, not even a close, and when it heals the bytes come through late, as TCP would resend them.
+
+Every message between servers passes here, so one costs a read, an entry in a timer wheel and a write, and no task.
 """
 
 import asyncio
 import sys
-from collections import defaultdict
-from contextlib import suppress
+from collections import deque
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import msgspec
 import uvloop
 from msgspec import Struct
 
 from draftcell.lab.cluster.processes import LOOPBACK
-from draftcell.net.clock import RealClock
+from draftcell.lab.phones.lateness import SLOT_S, collect_seldom
 from draftcell.net.process import prepare
+from draftcell.net.wheel import Wheel
 
-CHUNK_BYTES = 256 << 10
-MOST_CHUNKS = 256  # on their way, in one direction of one connection
+MOST_HELD_BYTES = 4 << 20  # in one direction of one connection: a TCP window, beyond which the sender waits
 SYN_EVERY_S = 1.0
+CLOSE = b""  # travels like data, behind all that was sent
+
+Direction = tuple[str, str]
 
 
 class Route(Struct):
@@ -33,74 +38,124 @@ class Route(Struct):
 
 
 class Forwarder:
+    """Owns which directions are cut, and the ends whose bytes wait for one to heal."""
+
     def __init__(self) -> None:
-        self._clock = RealClock()
-        self._open: defaultdict[tuple[str, str], asyncio.Event] = defaultdict(_set_event)
+        self.clock = Wheel(SLOT_S)
+        self.cuts: set[Direction] = set()
+        self.stalled: set[_End] = set()
 
-    def cut(self, directions: set[tuple[str, str]]) -> None:
-        for direction in directions | self._open.keys():
-            if direction in directions:
-                self._open[direction].clear()
-            else:
-                self._open[direction].set()
+    def accept(self, route: Route) -> asyncio.Protocol:
+        return _Dialler(self, route)
 
-    async def carry(self, route: Route, near_in: asyncio.StreamReader, near_out: asyncio.StreamWriter) -> None:
-        there, back = self._open[route.source, route.target], self._open[route.target, route.source]
-        with suppress(OSError):
-            first = await near_in.read(CHUNK_BYTES)
-            # A handshake needs both directions, and a dialler that has given up by then was never heard of.
-            while not (there.is_set() and back.is_set()) and not near_in.at_eof():
-                await asyncio.sleep(SYN_EVERY_S)
-            if not near_in.at_eof():
-                far_in, far_out = await asyncio.open_connection(LOOPBACK, route.target_port)
-                carry = partial(self._pass, route.round_trip_ms / 2000)
-                await asyncio.gather(carry(first, near_in, far_out, there), carry(b"", far_in, near_out, back))
-        near_out.close()
-
-    async def _pass(
-        self,
-        delay_s: float,
-        first: bytes,
-        source: asyncio.StreamReader,
-        sink: asyncio.StreamWriter,
-        passable: asyncio.Event,
-    ) -> None:
-        chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MOST_CHUNKS)
-
-        async def read() -> None:
-            with suppress(OSError):
-                data = first or await source.read(CHUNK_BYTES)
-                while data:
-                    await chunks.put((self._clock.time() + delay_s, data))
-                    data = await source.read(CHUNK_BYTES)
-            await chunks.put((self._clock.time() + delay_s, b""))
-
-        reading = asyncio.create_task(read())
-        with suppress(OSError):
-            while True:
-                due, data = await chunks.get()
-                while (left_s := due - self._clock.time()) > 0:
-                    await asyncio.sleep(max(left_s, 0.001))
-                await passable.wait()
-                if not data or sink.is_closing():
-                    break
-                sink.write(data)
-                await sink.drain()
-        reading.cancel()
-        sink.close()
+    def cut(self, directions: set[Direction]) -> None:
+        self.cuts = directions
+        stalled, self.stalled = self.stalled, set()
+        for end in stalled:
+            end.deliver()
 
 
-def _set_event() -> asyncio.Event:
-    event = asyncio.Event()
-    event.set()
-    return event
+class _End(asyncio.Protocol):
+    """A socket, and the bytes that were read from it but not yet written to the other end."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, forwarder: Forwarder, direction: Direction, delay_s: float) -> None:
+        self.other: _End | None = None  # until both sockets are open
+        self._forwarder = forwarder
+        self._direction = direction
+        self._delay_s = delay_s
+        self._arrived: deque[bytes] = deque()  # their delay is over
+        self._held_bytes = 0
+        self._reading = True
+        self._full = False  # its socket takes no more for now
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self._held_bytes += len(data)
+        if self._held_bytes >= MOST_HELD_BYTES and data:
+            self._reading = False
+            self.transport.pause_reading()
+        if self._delay_s:
+            clock = self._forwarder.clock
+            clock.call_at(clock.time() + self._delay_s, partial(self._arrive, data))
+        else:
+            self._arrive(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.data_received(CLOSE)
+        self.resume_writing()
+
+    def pause_writing(self) -> None:
+        self._full = True
+
+    def resume_writing(self) -> None:
+        self._full = False
+        if self.other is not None:
+            self.other.deliver()
+
+    def deliver(self) -> None:
+        """Write what has arrived, unless a cut or a full socket holds it up."""
+        if (other := self.other) is None:
+            return
+        if self._direction in self._forwarder.cuts:
+            self._forwarder.stalled.add(self)
+            return
+        while self._arrived and not other._full:
+            data = self._arrived.popleft()
+            self._held_bytes -= len(data)
+            if data == CLOSE:
+                other.transport.close()
+            elif not other.transport.is_closing():
+                other.transport.write(data)
+        if not self._reading and self._held_bytes < MOST_HELD_BYTES and not self.transport.is_closing():
+            self._reading = True
+            self.transport.resume_reading()
+
+    def _arrive(self, data: bytes) -> None:
+        self._arrived.append(data)
+        self.deliver()
+
+
+class _Dialler(_End):
+    """The end that opened the connection. Its target is dialled when it first sends something."""
+
+    def __init__(self, forwarder: Forwarder, route: Route) -> None:
+        super().__init__(forwarder, (route.source, route.target), route.round_trip_ms / 2000)
+        self._route = route
+        self._dialling: asyncio.Task[None] | None = None
+
+    def data_received(self, data: bytes) -> None:
+        if self._dialling is None and data != CLOSE:
+            self._dialling = asyncio.create_task(self._dial())
+        super().data_received(data)
+
+    async def _dial(self) -> None:
+        """A handshake needs both directions, and a dialler that has given up by then was never heard of."""
+        back = self._route.target, self._route.source
+        while not self._forwarder.cuts.isdisjoint((self._direction, back)):
+            await asyncio.sleep(SYN_EVERY_S)
+            if self.transport.is_closing():
+                return
+        far = _End(self._forwarder, back, self._delay_s)
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: far, LOOPBACK, self._route.target_port)
+        except OSError:
+            self.transport.close()
+            return
+        self.other, far.other = far, self
+        self.deliver()
+        far.deliver()
 
 
 async def _run(routes: list[Route]) -> None:
-    forwarder = Forwarder()
-    servers = [await asyncio.start_server(partial(forwarder.carry, route), LOOPBACK, route.port) for route in routes]
+    forwarder, loop = Forwarder(), asyncio.get_running_loop()
+    servers = [await loop.create_server(partial(forwarder.accept, route), LOOPBACK, route.port) for route in routes]
+    collect_seldom()
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
-        forwarder.cut(msgspec.json.decode(line, type=set[tuple[str, str]]))
+        forwarder.cut(msgspec.json.decode(line, type=set[Direction]))
     for server in servers:
         server.close()
 
