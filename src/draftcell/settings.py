@@ -258,6 +258,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
     retention_s: Annotated[int, Meta(ge=15, le=86_400)] = 900
     riders: RiderSettings | None = None
     revoked: tuple[str, ...] = ()  # names whose tokens are refused
+    removed: tuple[str, ...] = ()  # servers that are gone for good. Each edition adds those that its edit took out.
     origins: tuple[Origin, ...] | None = None  # of the web pages that may be phones
     model: ModelSettings = ModelSettings()
     pilot: PilotSettings | None = None

@@ -193,11 +193,12 @@ def test_a_list_of_the_last_release_opens_and_is_kept_across_restarts_until_the_
     assert [start(1, 5), start(2, 100), start(2, 115), start(2, 116)] == [("s0",)] * 3 + [()]
 
 
-def test_a_server_that_has_left_the_fleet_file_is_not_awaited():
+@pytest.mark.parametrize("removed", [("s0",), ()])
+def test_a_server_that_the_fleet_file_lacks_is_awaited_unless_an_edit_removed_it(removed):
     fleet, former = running(servers=9, for_s=0).fleet, FormerCandidates()
     former.reload(fleet)
-    former.reload(replace(at_home(fleet, "s1"), servers=fleet.servers[1:]))
-    assert former.of(0) == ()
+    former.reload(replace(at_home(fleet, "s1"), servers=fleet.servers[1:], removed=removed))
+    assert former.of(0) == (() if removed else ("s0",))
 
 
 def test_a_drained_server_forgets_a_former_candidate_too():

@@ -7,20 +7,23 @@ from msgspec.structs import replace
 from sim.test_site_disk import DISK, HOME, SITE, STAYERS, sited
 from simulated import running
 
-earlier_and_later = pytest.mark.parametrize(("edition", "gone"), [("1-earlier", False), ("3-later", True)])
+removed_or_unknown = pytest.mark.parametrize(
+    ("edition", "gone"), [("1-earlier", False), ("2-rival", False), ("3-rival", False), ("", False), ("3-later", True)]
+)
 
 
 def give(sim, name, edition):
-    """Every other server has an edition that lacks this one."""
+    """Every other server has an edition that lacks this one. Only the later one has removed it."""
     servers = tuple(each for each in sim.fleet.servers if each.name != name)
     fleet = replace(sim.fleet, servers=servers, cells=(replace(sim.fleet.cells[0], site_disk=None),), edition=edition)
+    fleet = replace(fleet, removed=(name,) if edition.endswith("later") else ())
     for machine in (sim.machines[each.name] for each in servers):
         sim.call(machine, partial(machine.node.reload, fleet))
     sim.run_for(10)
 
 
-@earlier_and_later
-def test_a_former_candidate_is_forgotten_only_if_a_later_edition_lacks_it(edition, gone):
+@removed_or_unknown
+def test_a_former_candidate_is_forgotten_only_if_an_edit_has_removed_it(edition, gone):
     sim = running(STAYERS, servers=10)
     last = sim.fleet.candidates(sim.fleet.cells[0])[-1]
     servers = tuple(sorted(sim.fleet.servers, key=lambda each: each.name == last))
@@ -30,16 +33,11 @@ def test_a_former_candidate_is_forgotten_only_if_a_later_edition_lacks_it(editio
     assert (last not in sim.record(0).all_candidates) == gone
 
 
-@earlier_and_later
-def test_a_silent_disk_has_left_its_site_only_if_a_later_edition_lacks_it(edition, gone):
+@removed_or_unknown
+def test_a_silent_disk_has_left_its_site_only_if_an_edit_has_removed_it(edition, gone):
     sim = sited()
     sim.reload(replace(sim.fleet, edition="2-site"))
     sim.run_for(3)
     sim.faults.inject_into("kill", [sim.machines[DISK]])
     give(sim, DISK, edition)
     assert (sim.primary().name, sim.record(0).site) == (HOME, () if gone else SITE)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-edition-gave-up-new-servers.md")
-def test_a_former_candidate_is_not_forgotten_because_a_rival_edition_lacks_it():
-    test_a_former_candidate_is_forgotten_only_if_a_later_edition_lacks_it("2-rival", gone=False)

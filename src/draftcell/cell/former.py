@@ -40,12 +40,12 @@ class FormerCandidates:
         return self._added.get(cell, ())
 
     def reload(self, fleet: Fleet) -> None:
-        """A server that has left the file is gone by its operator's word. A cell that has left it may return."""
-        names, self._former = {server.name for server in fleet.servers}, {}
+        """A server that an edit has removed is gone by its operator's word. A removed cell may return."""
+        gone, self._former = {name for name in fleet.removed if fleet.server(name) is None}, {}
         known, added, self._added = dict(self._known), self._added, {}
         for cell in fleet.cells:
             present = fleet.candidates(cell)
-            former = tuple(name for name in known.get(cell.id, ()) if name in names and name not in present)
+            former = tuple(name for name in known.get(cell.id, ()) if name not in gone and name not in present)
             if (self._known and cell.id not in known) or added.get(cell.id) == tuple(present):
                 self._added[cell.id] = tuple(present)
             known[cell.id] = [*present, *former]

@@ -310,6 +310,7 @@ class Node:
             added_with=partial(self._former.added_with, settings.id),
             servers=lambda: [server.name for server in self.resources.fleet.servers],
             zone_of=lambda name: self.resources.fleet.zone_of(name),
+            removed=lambda: self.resources.fleet.removed,
             emptied=lambda: self._emptied,
             yields=partial(self._yields, settings.id),
         )

@@ -14,7 +14,7 @@ from draftcell.cli.options import (
     named_server,
 )
 from draftcell.editions.current import current_fleet
-from draftcell.editions.edition import Edition
+from draftcell.editions.edition import Edition, server_names
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
 from draftcell.replication.claims import NEEDS_SITE
@@ -41,7 +41,7 @@ def recover(
     cells
         Their ids. The default is every cell.
     without
-        Servers to go on without, besides any that have left the fleet file. Make sure that they are stopped. Tokens
+        Servers to go on without, besides any that an edit has removed. Make sure that they are stopped. Tokens
         that only they hold are lost, and two that still run together could serve beside the others.
     timeout_s
         How long to wait for the cells to be served.
@@ -90,16 +90,19 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
 
 
 async def _removed(admin: AdminClient, fleet: Fleet, up: dict[str, ServerStatus], unlisted: set[str]) -> set[str]:
-    """A server that these settings lack may be new, since this machine's file and a restored store can be old."""
+    """Those of the `unlisted` servers that an edit has removed, by the word of each server that is up to date.
+
+    This machine's file and a restored store can be old, so a server with other settings leaves them all in.
+    """
+    stated = []
     for name, status in up.items():
         if edition_number(status.edition) < edition_number(fleet.edition):
             continue
         if status.edition != fleet.edition or any(each.cause == "settings" and each.undone for each in status.concerns):
             return set()
-        if not status.edition:  # so it goes by its own file
-            own = await admin.get(named_server(fleet, name), "/settings", Edition)
-            unlisted = unlisted - {server["name"] for server in own.settings["servers"]}
-    return unlisted
+        own = await admin.get(named_server(fleet, name), "/settings", Edition)
+        stated.append({*own.removed, *fleet.removed} - server_names(own.settings))
+    return unlisted.intersection(*stated) if stated else unlisted.intersection(fleet.removed)
 
 
 async def _give_up(admin: AdminClient, fleet: Fleet, cells: list[CellSettings], gone: list[str]) -> None:

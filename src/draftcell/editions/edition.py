@@ -16,6 +16,7 @@ from typing import Any
 
 import psutil
 from msgspec import Struct
+from msgspec.structs import replace
 
 from draftcell.settings import Fleet, OwnSettings, edition_number, placed, placed_own
 from draftcell.tomlfile import converted, read_toml
@@ -31,6 +32,7 @@ class Edition(Struct, frozen=True):
     # Servers that a change of model passed over, each with the number of the edition whose model it must have.
     overdue_at: dict[str, int] = {}
     same_as: tuple[str, ...] = ()  # those of its past since which the settings have not changed
+    removed: tuple[str, ...] = ()  # the servers that it or an earlier edit took out of the fleet
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)
@@ -42,7 +44,21 @@ def next_edition(settings: dict[str, Any], earlier: Sequence[Edition], overdue: 
     overdue_at = dict(sorted(pair for each in earlier for pair in each.overdue_at.items()))
     overdue_at |= dict.fromkeys(overdue, number)
     same = (name for each in earlier if each.settings == settings for name in (*each.same_as, each.id) if name)
-    return Edition(settings, f"{number}-{secrets.token_hex(4)}", past, by_whom(), overdue_at, tuple(same))
+    identity = f"{number}-{secrets.token_hex(4)}"
+    return Edition(settings, identity, past, by_whom(), overdue_at, tuple(same), removed_by(settings, earlier))
+
+
+def removed_by(settings: dict[str, Any], earlier: Iterable[Edition]) -> tuple[str, ...]:
+    """The servers that are gone once these settings replace those editions.
+
+    Only an edit removes a server. Settings that never had a name say nothing of it, since they may just be old.
+    """
+    known = {name for each in earlier for name in (*each.removed, *server_names(each.settings))}
+    return tuple(sorted(known - server_names(settings)))
+
+
+def server_names(settings: dict[str, Any]) -> set[str]:
+    return {server["name"] for server in settings.get("servers", ())}
 
 
 def by_whom() -> str:
@@ -69,7 +85,8 @@ class FleetFile:
 
     def fleet(self, edition: Edition) -> Fleet:
         source = f"edition {edition.id}" if edition.id else self.path
-        return placed(converted(self.document(edition), Fleet, source), self.path)
+        fleet = placed(converted(self.document(edition), Fleet, source), self.path)
+        return replace(fleet, removed=(*fleet.removed, *edition.removed)) if edition.removed else fleet
 
     def document(self, edition: Edition) -> dict[str, Any]:
         return ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings

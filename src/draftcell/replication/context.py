@@ -38,6 +38,7 @@ class Context:
     added_with: Callable[[], tuple[str, ...]] = tuple  # see `Witness`
     servers: Callable[[], list[str]] = list  # of the whole fleet
     zone_of: Callable[[str], str] = str  # each server's, by the fleet file
+    removed: Callable[[], tuple[str, ...]] = tuple  # by the edits that led to this server's edition
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
     yields: Callable[[], bool] = bool  # to another cell, which this server is bringing back from a power cut
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
@@ -72,8 +73,11 @@ class Context:
         self._gone = frozenset(names), self.clock.time() + AUDIT_S
 
     def in_fleet(self, name: str) -> bool:
-        """A server that this one's edition lacks may have been added since, if a primary has heard of a later one."""
-        if name in self.servers():
+        """Whether that server may still be at work. One that this edition merely lacks may be newer than it.
+
+        Even a removed one may have been added again, if a primary has heard of a later edition.
+        """
+        if name not in self.removed() or name in self.servers():
             return True
         records = filter(None, (self.copy.record, self.stored.record))
         return any(record.retention[0] > self.condition().edition for record in records)

@@ -20,7 +20,7 @@ from draftcell.sessions import lines
 def holders(
     candidates: Iterable[str], records: Iterable[Record], remembered: Iterable[str], in_fleet: Callable[[str], bool]
 ) -> list[str]:
-    """A server that has left the fleet file is gone by its operator's word, unless a record still counts on it."""
+    """A server that an edit has removed is gone by its operator's word, unless a record still counts on it."""
     counted, former = list(candidates), []
     for record in records:
         counted += record.holders

@@ -65,7 +65,9 @@ class Cluster:
                 self.add_rider(spec)
 
     def reload(self, fleet: Fleet) -> None:
-        """Give every running server this fleet file, and start whatever is new in it."""
+        """Give every running server this fleet file, and start whatever is new in it. As in `apply`, it is an edit."""
+        known = {*self.fleet.removed, *fleet.removed, *(server.name for server in self.fleet.servers)}
+        fleet = replace(fleet, removed=tuple(sorted(name for name in known if fleet.server(name) is None)))
         self.fleet = fleet
         for cell in fleet.cells:
             if cell.id not in self.stations:
