@@ -4,6 +4,7 @@ import asyncio
 import json
 import signal
 from contextlib import AbstractAsyncContextManager
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from draftcell.errors import UserError
 from draftcell.lab.cluster import local_cell
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, RecordSettings
 
 FLEET, DEAD = Fleet(servers=ring(3).servers, cells=ring(3).cells[:1]), AbsentError("down")
 
@@ -35,6 +36,7 @@ class Scripted(AbstractAsyncContextManager):
         self.looks, self.given_up = list(looks), set()
         monkeypatch.setattr(command, "AdminClient", lambda fleet: self)
         monkeypatch.setattr(command, "current_fleet", lambda *path, **how: FLEET)
+        monkeypatch.setattr(upgrade, "_store_failure", AsyncMock(return_value=""))
 
     async def __aexit__(self, *error):
         pass
@@ -178,6 +180,25 @@ def test_an_upgrade_says_to_wait_for_what_only_running_servers_ride_out(monkeypa
     with pytest.raises(SystemExit):
         upgrade.upgrade(without=["s2"], timeout_s=1)
     assert ("do not restart yet" in capsys.readouterr().out) == bool(trouble)
+
+
+@pytest.mark.parametrize("dead", [False, True])
+def test_an_upgrade_finds_the_store_dead_before_any_server_says_so(monkeypatch, capsys, tmp_path, dead):
+    read_store, path = upgrade._store_failure, tmp_path / "records.db"
+    Scripted(monkeypatch, upgrade, SERVED)
+    path.write_text("no database" * 100 if dead else "")
+    monkeypatch.setattr(upgrade, "_store_failure", read_store)
+    monkeypatch.setattr(upgrade, "current_fleet", lambda _: replace(FLEET, records=RecordSettings(sqlite=str(path))))
+    with pytest.raises(SystemExit):
+        upgrade.upgrade(without=["s2"], timeout_s=0.1)
+    assert ("do not restart yet: the record store" in capsys.readouterr().out) == dead
+
+
+def test_an_upgrade_says_to_undo_the_drain_of_a_server_that_a_change_of_model_passed_over(monkeypatch, capsys):
+    Scripted(monkeypatch, upgrade, SERVED | {"s1": replace(SERVED["s1"], outdated=True, draining=True)})
+    with pytest.raises(SystemExit):
+        upgrade.upgrade(without=["s2"], timeout_s=0.1)
+    assert "drain --undo" in (said := capsys.readouterr().out) and "switch-model" not in said
 
 
 def test_a_drain_that_got_no_answer_does_not_pass_for_one_that_did_nothing(monkeypatch):

@@ -19,6 +19,8 @@ from draftcell.cli.options import (
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
+from draftcell.records.client import opened
+from draftcell.records.store import LINEAGE, StoreError
 from draftcell.settings import Fleet
 
 LOOK_EVERY_S = 0.2
@@ -64,12 +66,27 @@ class Witness:
         self.cells |= {cell.cell for cell in cells if cell.serving and cell.primary in old and not cell.missing}
 
 
-def _hindrances(old: dict[str, ServerStatus]) -> Iterator[str]:
+async def _store_failure(fleet: Fleet) -> str:
+    """Why the record store cannot be read now. The servers' own reports of that lag by seconds."""
+    try:
+        async with opened(fleet.records) as store:
+            await store.read(LINEAGE)
+    except StoreError as error:
+        return str(error)
+    return ""
+
+
+def _hindrances(old: dict[str, ServerStatus], store_failure: str) -> Iterator[str]:
     """What running servers ride out, and a restart of them all would not."""
     if storeless := [name for name in old for c in old[name].concerns if (c.cause, c.cell) == ("records", None)]:
         yield f"the record store fails {some(storeless)} (see `draftcell status`)"
-    if outdated := [name for name, status in old.items() if status.outdated]:
-        yield f"{some(outdated)} would start with another model (run the old release's `draftcell switch-model`)"
+    elif store_failure:
+        yield f"the record store does not answer this machine ({store_failure})"
+    outdated = [name for name, status in old.items() if status.outdated]
+    if drained := [name for name in outdated if old[name].draining]:
+        yield f"{some(drained)} would start with another model (run the old release's `draftcell drain --undo`)"
+    if working := [name for name in outdated if name not in drained]:
+        yield f"{some(working)} would start with another model (run the old release's `draftcell switch-model`)"
 
 
 async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
@@ -87,7 +104,7 @@ async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
                 "do not restart yet, as these cells are not served in full": [
                     c.cell for c in unseen if old and old == up
                 ],
-                "do not restart yet": list(_hindrances(old)) if old == up else [],
+                "do not restart yet": list(_hindrances(old, await _store_failure(fleet))) if old and old == up else [],
                 f"to restart on {__version__}": list(old),
                 "to answer, or to name in --without": [name for name in answers if name not in dead | up.keys()],
                 "cells to be served": [f"{c.cell} ({c.note})" for c in cells if not (c.serving or old)],
