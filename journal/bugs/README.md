@@ -9,12 +9,11 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | open | a tester of the operator's tools |
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | open | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | partly fixed | the model of three cells, and a tester of the core |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
-| [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | open | a tester of the operator's tools |
+| [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
 | [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | partly fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
@@ -60,6 +59,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [`switch-model` stopped for a server that it was told to pass over](switch-model-ignored-without.md) | fixed | a tester of the operator's tools |
 | [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
+| [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | fixed | a tester of the operator's tools |
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | fixed | a tester of the operator's tools |
 | [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | fixed | a tester of the clients |
 | [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | fixed | a tester of the clients |

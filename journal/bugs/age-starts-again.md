@@ -56,3 +56,6 @@ For the third, 0.4.0 saved an erasure as a second of one clock. A folder on unre
 
 A review found that the argument does not cover all that is left. The second argument needs every server that stayed awake to be out of reach. If one answers, the sleepers still serve unless its note comes first.
 After a pause that they can see, they could ask, and wait a second of their five. That could not mend the test's case, in which all slept.
+
+`apply --deleting CELL` could also erase the cell, as `erase` does a rider. That was weighed, and not built. An erasure names one rider, so every session and every file would need a new field for the cell's erasures.
+It would end the promise that a cell which is put back within `retention_s` keeps its sessions. And the sleepers would still serve until they heard of it.

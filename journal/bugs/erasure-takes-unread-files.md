@@ -23,18 +23,21 @@ Making the sweep itself wait was the first idea, and would have held up the fold
 
 An erased rider's text may stay in such a file for up to `retention_s`, unserved, and `erase` fails for as long. An operator who would rather lose the file can delete it.
 
+## Files that the cell can do without
+
+A review saw that two folders may look alike while their cells do not. If the cell has been served all along, its primary has every saved token, and the file is no last copy.
+So such files are now deleted as soon as their server has caught up, or the primary has said that it does not count on it. The rule is [a full disk's](full-disk-keeps-expired-text.md#the-whole-copy-goes).
+
+That rule asks for no recovery since the copy was last in step, and the log that would say so may be the unread file. So the process goes by what it has seen. The files stay if it has led the cell, if any primary has needed its copy, or if it has seen a recovery or a doubt.
+They also stay if an earlier start had failed to read them, since that process may have seen one. The date of the last recovery would not have been enough in any case: a takeover may merge a restarted standby's copy, and keeps the date.
+
 ## Why no fix is possible
 
-That cost is what is left. Take two folders of format 3 whose log cannot be read. In one it has only the erased rider's text. In the other it has the last copy of another rider's reply, and reads will work again in ten minutes.
+That cost is left where the cell was recovered without the file. Take two folders of format 3 whose log cannot be read. In one it has only the erased rider's text. In the other it has the last copy of another rider's reply, and reads will work again in ten minutes.
 Names, sizes and errors are the same. To delete or overwrite any of it within the minute loses a saved token in the second, and to leave it keeps erased text in the first. So the server waits, serves none of it, and makes `erase` fail.
 
 A format with a key for each rider could destroy the key alone. It would not help the folders that exist, and the file of keys would meet the same choice.
 
 ## The tests
 
-`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` in `tests/disk/test_sound_files_stay.py`, and `tests/ops/test_erase_spares.py`. The test after the first is expected to fail.
-
-## Left to try
-
-A review found that the argument does not cover all that is left. The two folders look alike, but their cells need not. If the cell has had no recovery since before the read failed, its primary has every saved token, so the file is no last copy.
-A server that has caught up from such a primary could delete the file for an erasure.
+`test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` and the next two in `tests/disk/test_sound_files_stay.py`, `tests/sim/test_surplus.py` and `tests/ops/test_erase_spares.py`.

@@ -34,11 +34,27 @@ A tester had seen a running standby keep its copy for five retentions, and I had
 A start before there is room reports the deleted segment as missing, and that copy is not whole. Its live sessions are all there.
 And in a line's first retention, the log no longer keeps a spare of a damaged frame for over a span.
 
+## The whole copy goes
+
+A disk that fills within a span of a catch-up has sessions of every age in one log, and an erasure can hit any file. Changing a file needs room where the file system copies on write, and deleting it loses live text.
+
+But that text is seldom needed. So a full disk that has text to drop deletes its whole copy once the cell is known to have all of it (`replication/surplus.py`):
+
+- the running primary has said that it does not count on this server;
+- the cell is in no doubt, and its record remembers this server;
+- there has been no recovery since this copy was last in step.
+
+The server fills again when it has room. The deletion of each span stays, since it still works while the store is down or the cell is in doubt, when this rule does not.
+A disk that has only stalled keeps its copy, since it could not delete either, and would then have all of it to fetch again.
+
+A server that runs on a copy in `/dev/shm` now starts a shell that waits on a pipe, and deletes the copy once the server has ended, however that was.
+
 ## What is left
 
-- A disk that fills within a span of a catch-up has sessions of every age in one log. They stay until the last has expired. Deleting that file loses live text, and changing it needs room where the file system copies on write. Zeroing frames on other file systems was not built.
-- A folder from before 0.5.0 is [left as it is](full-disk-cannot-start.md) until there is room to convert it.
+While the cell is stopped or in doubt, the copy may be the last, and deleting it would lose saved tokens. After a recovery it is kept too, until its last session has expired. So is a folder from before 0.5.0, which is [left as it is](full-disk-cannot-start.md) until there is room to convert it.
+
+A recovery with no doubt has merged a full disk's copy, unless an operator gave that disk up. So the last condition may be stricter than it need be. The record does not say which of the two happened, and the cost of a mistake is a lost token.
 
 ## The tests
 
-`test_expired_text_leaves_the_files` and the next four in `tests/disk/test_full_disk.py`, and the last of `tests/sim/test_expiry_on_standbys.py`. The one of a catch-up is expected to fail.
+`test_expired_text_leaves_the_files` and those after it in `tests/disk/test_full_disk.py`, `tests/sim/test_surplus.py`, the last of `tests/sim/test_expiry_on_standbys.py`, and that of a killed server in `tests/released/test_upgrade.py`.

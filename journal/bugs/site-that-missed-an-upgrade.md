@@ -1,6 +1,6 @@
 # A site that missed an upgrade serves erased text
 
-State: open
+State: partly fixed
 
 Found by: a tester of the operator's tools, at f6f69d26
 
@@ -13,11 +13,29 @@ They hear of no revocation either.
 
 The store and the other servers [shut out another release](../one-release-at-a-time.md). To the site that is a cut backhaul, so it serves alone, and no erasure reaches it.
 
-## What was done
+## The fix
 
-`erase` now says that a silent server erases the text once it is back on this release. No fix was built, so there is no cost to record. The site runs 0.5.0's code, so only a message in that release's terms could reach it, and servers keep no code for those.
-Upgrading the site ends it. So does `erase --id` once the site answers, since the command calls its admin port. In one run with real servers of 0.5.0, that exited with 0, and left the text in no file.
+A site can tell this from a cut, since the upgraded servers keep calling it, and each greeting names its release. A site's server now stops serving, and claims nothing, while both of these hold (`Node._left_behind`):
 
-## The test
+- a candidate away from the site has greeted it as a later release in the last 10 s;
+- every other such candidate has done so too, or is out of reach.
 
-The last of `tests/sim/test_other_release.py` is expected to fail.
+`status` then says that the site needs the later release. The old process keeps its copy, and the erasure takes it after the upgrade.
+
+Stopping for any later release was simpler, but one server that was upgraded by mistake would then stop every site near it. The store's fence is no better a sign, since that one server writes it too.
+The greeting lapses so that such a server, once it is gone, cannot stop the site in some later cut.
+
+## What it cost
+
+A site that is left behind serves nobody until it is upgraded. Before, it served on with no erasure and no revocation.
+
+## What is left
+
+The rule is in the old side's code, so it holds from the upgrade after 0.7.0 on. Nothing that a later release can send stops a site of 0.6.0 or earlier. Upgrade it, or run `erase --id` once it answers, since the command calls its admin port.
+In one run with real servers of 0.5.0, that exited with 0, and left the text in no file.
+
+A site that is also cut off hears no greeting, and serves as any cut-off site does. Two other servers of one cell that both miss an upgrade go on serving too. In each case `upgrade` and `erase` name the servers, and do not exit with 0.
+
+## The tests
+
+The last two of `tests/sim/test_other_release.py`.

@@ -114,6 +114,7 @@ class ArchiveReader(Protocol):
 class Stored(NamedTuple):
     entries: list[bytes]  # oldest first
     intact: bool = True  # False if entries or archived sessions are damaged or missing, or a write is incomplete
+    unread: bool = False  # this start is the first that could not read some file
 
 
 class Disk(Protocol):
@@ -140,6 +141,12 @@ class Disk(Protocol):
     @property
     def unread(self) -> bool:
         """Whether the last sweep left any of those."""
+
+    def give_up_unread(self, cell: int) -> None:
+        """Let the next sweep delete the cell's files that `Stored.unread` told of."""
+
+    def lacks_room(self, cell: int) -> bool:
+        """Whether the cell's writes are failing since the disk is full."""
 
 
 class ErasureFile(Protocol):

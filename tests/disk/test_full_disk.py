@@ -173,13 +173,6 @@ def test_a_disk_that_has_long_been_full_deletes_each_span_that_expires_and_no_li
     assert reopened(tmp_path) == live
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-disk-keeps-expired-text.md")
-def test_expired_text_leaves_a_log_that_a_catch_up_has_just_filled(tmp_path):
-    live = [*LATER, piece(1, stop=5, touched=599)]
-    fill(tmp_path, LATER)
-    test_expired_text_leaves_the_files(tmp_path, NO_ROOM_AT_ALL, live)
-
-
 def test_a_copy_that_was_deleted_for_lack_of_room_is_not_whole_and_fills_again(crashed):
     async def run():
         async with opened(crashed) as (_, copy):
@@ -207,6 +200,28 @@ def test_a_server_whose_disk_stays_full_deletes_its_copy_once_that_has_expired(t
         until(lambda: not gone())
         psutil.Process(fleet.servers["c"].process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
         until(gone, 90)
+
+
+@pytest.mark.cluster
+def test_erased_text_leaves_a_full_disk_although_live_text_shares_its_log(tmp_path):
+    async def ask(fleet, name, prompt):
+        async with fleet.client(name) as client:
+            async for _ in client.ask(Request(prompt, 2, 5)):
+                pass
+
+    def holds(name, text):
+        with suppress(FileNotFoundError):
+            return text in files_bytes(tmp_path / name)
+        return True
+
+    with real_fleet(tmp_path) as fleet:
+        asyncio.run(ask(fleet, "bob", "<live>"))
+        asyncio.run(ask(fleet, "ada", "<private>"))
+        until(lambda: holds("c", b"<private>"))
+        psutil.Process(fleet.servers["c"].process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
+        fleet.run("erase", "ada", "--timeout-s", "1")
+        until(lambda: not holds("c", b"<private>"), 60)
+        assert holds("a", b"<live>") and holds("b", b"<live>")
 
 
 @pytest.mark.cluster

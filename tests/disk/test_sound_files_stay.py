@@ -106,10 +106,11 @@ def test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet(tmp_path, m
     assert started(tmp_path)[0] == by_id(PIECES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-unread-files.md")
-def test_an_erasure_leaves_no_text_in_a_file_that_cannot_be_read(tmp_path, monkeypatch):
+def test_an_erasure_leaves_no_text_in_an_unread_file_that_the_cell_can_do_without(tmp_path, monkeypatch):
     async def erase():
         async with opened(tmp_path) as (folder, copy):
+            assert copy.unread
+            copy.give_up_unread()
             copy.table.erasures.add(owner("phone") + bytes(8))
             copy.erase([owner("phone")])
             await synced(copy)
@@ -120,6 +121,24 @@ def test_an_erasure_leaves_no_text_in_a_file_that_cannot_be_read(tmp_path, monke
     asyncio.run(erase())
     monkeypatch.undo()
     assert b"<prompt 1>" not in files_bytes(tmp_path)
+
+
+def test_a_file_that_an_earlier_start_could_not_read_is_never_given_up(tmp_path, monkeypatch):
+    """That start may have taken part in a recovery, which then went on without the file."""
+
+    async def start(give_up):
+        async with opened(tmp_path) as (folder, copy):
+            if give_up:
+                copy.give_up_unread()
+            await synced(copy)
+            await swept(folder, older_than_s=0)
+
+    fill(tmp_path, [piece(1)])
+    fail_reads(monkeypatch, tmp_path, "")
+    for give_up in False, True:
+        asyncio.run(start(give_up))
+    monkeypatch.undo()
+    assert started(tmp_path)[0] == by_id([piece(1)])
 
 
 def test_a_quiet_cells_log_comes_back_although_its_note_was_lost_too(tmp_path, monkeypatch):

@@ -85,6 +85,23 @@ def test_an_old_folder_on_a_full_disk_gives_its_sessions_and_is_converted_once_t
     assert not Path(re.search(r"/dev/shm/[\w-]+", fleet.log("a"))[0]).exists()
 
 
+@pytest.mark.cluster
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_killed_server_leaves_no_copy_of_an_old_folder_in_memory(fleet, workers):
+    cells = (CellSettings(id=number, home="a") for number in range(workers))
+    fleet.write(msgspec.structs.replace(fleet.settings, cells=tuple(cells)))
+    with closing(sqlite3.connect(fleet.folder / "a" / SQLITE)) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    fleet.workers = {"a": workers}
+    with full(SPARE_BYTES - 1):
+        fleet.start("a")
+    until(lambda: fleet.cell("a"))
+    copy = Path(re.search(r"/dev/shm/[\w-]+", fleet.log("a"))[0])
+    assert copy.exists()
+    fleet.servers["a"].process.kill()
+    until(lambda: not copy.exists())
+
+
 @pytest.mark.parametrize("name", "abc")
 def test_each_folder_alone_holds_all_that_phones_had_seen(fleet, name):
     held = reopened(fleet.folder / name)

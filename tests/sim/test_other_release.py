@@ -1,11 +1,11 @@
 """A server of another release is refused by name, and counts as silent."""
 
 import pytest
-from sim.test_expiry_by_line import QUIET, ask_and_leave, holders
+from sim.test_expiry_by_line import QUIET, ask_and_leave, resumable
+from sim.test_site_disk import SITE
 from simulated import doubts, flowing, running
 
 from draftcell import __version__
-from draftcell.sessions.erasures import owner
 
 LONG_REPLIES = {"count": 6, "reply_tokens": [2000, 3000]}
 
@@ -40,14 +40,39 @@ def test_a_recovery_waits_for_a_server_of_another_release_as_for_a_dead_one(monk
     sim.conclude(waits_from_s=sim.now_s)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="site-that-missed-an-upgrade.md")
-def test_a_site_of_another_release_keeps_no_erased_text(monkeypatch):
+def restart_on(monkeypatch, sim, release, names):
+    monkeypatch.setattr("draftcell.cell.node.__version__", release)
+    for name in names:
+        sim.faults.kill(sim.machines[name])()
+    sim.run_for(2)
+
+
+@pytest.mark.parametrize(("servers", "restarts"), [(4, False), (4, True), (9, False)])
+def test_a_site_that_missed_an_upgrade_stops_serving_until_it_is_upgraded(monkeypatch, servers, restarts):
+    sim = running(QUIET, servers=servers, stations=[{"server": 0, "site_disk": True}])
+    ask_and_leave(sim)
+    wake = sim.faults.inject_into("pause", [sim.machines[name] for name in SITE])
+    for name in SITE:
+        sim.store.cut_off(name)  # as the later release's fence does
+    restart_on(monkeypatch, sim, "9.9.9", [name for name in sim.machines if name not in SITE])
+    wake()
+    if restarts:
+        restart_on(monkeypatch, sim, __version__, SITE)
+    sim.run_for(4)
+    home = sim.machines["s0"].node
+    for _ in range(20):
+        sim.run_for(0.5)
+        assert not home.cells[0].serving
+    assert any("later release" in concern.text for concern in home.concerns())
+    restart_on(monkeypatch, sim, "9.9.9", SITE)
+    sim.run_for(4)
+    assert resumable(sim)
+
+
+def test_a_site_goes_on_beside_one_server_of_a_later_release(monkeypatch):
     sim = running(QUIET, servers=4, stations=[{"server": 0, "site_disk": True}])
     ask_and_leave(sim)
-    monkeypatch.setattr("draftcell.cell.node.__version__", "0.5.0")
-    for name in "s0", "s0-disk":
-        sim.store.cut_off(name)
-        sim.faults.kill(sim.machines[name])()
-    sim.machines["s1"].node.erasures.add(owner("probe") + bytes(8))
-    sim.run_for(70)
-    assert "s0" not in holders(sim)
+    epoch = sim.record(0).epoch
+    restart_on(monkeypatch, sim, "9.9.9", ["s1"])
+    sim.run_for(6)
+    assert sim.record(0).epoch == epoch and resumable(sim)

@@ -293,7 +293,7 @@ class Node:
 
     def _hold(self, settings: CellSettings) -> Cell:
         fleet = self.resources.fleet
-        context = Context(
+        context: Context = Context(
             cell=settings.id,
             me=self.me,
             candidates=fleet.candidates(settings),
@@ -313,11 +313,21 @@ class Node:
             removed=lambda: self.resources.fleet.removed,
             emptied=lambda: self._emptied,
             yields=partial(self._yields, settings.id),
+            left_behind=lambda: self._left_behind(context),
         )
         context.follow(self._earlier.setdefault(settings.id, context.lasting))
         cell: Cell = Cell(settings, context, self.resources, self.cells)
         self.cells[settings.id], cell.has_siblings = cell, self._has_siblings(settings)
         return cell
+
+    def _left_behind(self, context: Context) -> bool:
+        """Whether this is a site's server that a later release shuts out, so that no erasure or revocation reaches it.
+
+        A site rides out a cut, which ends by itself. This would not, so the site stops until it is upgraded.
+        """
+        if self.me.name not in context.site or not self._peers.upgraded_at:
+            return False
+        return self._peers.left_behind(name for name in context.candidates if name not in context.site)
 
     def _has_siblings(self, settings: CellSettings) -> bool:
         return len(self.resources.fleet.cells_by_home.get(settings.home, [])) > 1

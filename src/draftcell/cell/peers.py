@@ -6,7 +6,7 @@ A link joins two processes. A server may have several workers, and a message goe
 
 import zlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import count, islice
 from math import inf
 from typing import NamedTuple
@@ -18,7 +18,7 @@ from draftcell.cell.link_texts import LinkTexts
 from draftcell.cell.peer_checks import sound
 from draftcell.ports import Clock, Link, Network
 from draftcell.protocol import peer
-from draftcell.protocol.greeting import Echo, Greeting, echoes, greetings
+from draftcell.protocol.greeting import Echo, Greeting, echoes, greetings, release_order
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.workers import ONE, Workers
@@ -30,6 +30,7 @@ REDIAL_S = 0.9 * HEARTBEAT_S  # so that each of a primary's calls may dial
 POKE_AFTER_S = 2 * HEARTBEAT_S  # a machine that lost power and is back closes a link only when it is sent something
 HANDSHAKE_TRIPS = 3  # TCP, TLS and WebSocket
 IDLE_S = 30.0
+STILL_CALLING_S = 10.0  # a server that needs this one, and is refused, calls far more often
 MOST_UNECHOED = 50_000
 POKE = peer.encode(None)
 SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "control", "prefixes")  # others may be local
@@ -80,6 +81,7 @@ class Peers:
         self.outbound: dict[str, Outbound] = {}
         self.inbound: dict[str, Inbound] = {}
         self.refused: set[Member] = set()
+        self.upgraded_at: dict[str, float] = {}  # when each server last greeted this one as a later release
         self.newest: dict[str, tuple[Member, int]] = {}  # the last link that each server was greeted on
         self.displaced: deque[Member] = deque(maxlen=MOST_DISPLACED)  # by another process of the same name
         self.trips_s: dict[str, deque[float]] = {}  # the latest round trips, as measured by echoes
@@ -136,6 +138,20 @@ class Peers:
             if outbound is None or outbound.start != sender.start:
                 return OTHER_PROCESS, "stop the one that runs elsewhere"
         return None
+
+    def note_release(self, theirs: Greeting) -> None:
+        if theirs.fleet and theirs.fleet != self.greeting.fleet:
+            return
+        if release_order(theirs.release) > release_order(self.greeting.release):
+            self.upgraded_at[theirs.sender.name] = self.clock.time()
+        else:
+            self.upgraded_at.pop(theirs.sender.name, None)
+
+    def left_behind(self, names: Iterable[str]) -> bool:
+        """Whether some of those servers are calling it as a later release, and all the others are out of reach."""
+        others, since = set(names), self.clock.time() - STILL_CALLING_S
+        upgraded = {name for name in others if self.upgraded_at.get(name, -inf) > since}
+        return bool(upgraded) and all(name in self.failures for name in others - upgraded)
 
     def failed(self, name: str, reason: str) -> None:
         now, before = self.clock.time(), self.failures.get(name)
@@ -283,6 +299,7 @@ class Inbound:
 
     def _greeted(self, greeting: Greeting) -> None:
         peers, sender = self._peers, greeting.sender
+        peers.note_release(greeting)
         if (objection := peers.objection(greeting)) is not None:
             self.link.close(objection[0])
             if sender not in peers.refused:

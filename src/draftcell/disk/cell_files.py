@@ -64,6 +64,8 @@ class CellFiles:
         self.untidy = False  # the next write must have a manifest, and delete what that leaves out
         self._origin = Manifest(life=secrets.token_hex(4), start=secrets.token_hex(4))
         self._unread: list[OpenFile] = []  # by the start, and not yet kept
+        self._newly_unread: list[Path] = []  # where those are kept, unless an earlier start has kept them
+        self._given_up: list[Path] = []  # of those
         self._readable: list[Path] = []  # of those that are kept
         self._logs: list[Log] = []
         self._damaged_log: Log | None = None
@@ -114,8 +116,10 @@ class CellFiles:
         self._leftovers, self.untidy = sorted(set(paths) - {file.path for file in self._files()}), True
         self._leftovers += taken_back
         self._unread = [part.file for part in found if part.file.unread]
+        places = (unread.place_of(file) for file in self._unread)
+        self._newly_unread = [place for place in places if not place.exists()]
         entries = [body[1:] for log in self._logs for body in read[log][0] if not body.startswith(MANIFEST)]
-        return Stored(entries, sound_logs and not self.lost)
+        return Stored(entries, sound_logs and not self.lost, bool(self._newly_unread))
 
     def check(self) -> Iterator[int]:
         """Read the segments in steps, the latest first. Yields what each step cost, in bytes."""
@@ -173,6 +177,10 @@ class CellFiles:
         self._dropped += self._files()
         self._logs, self.segments, self.untidy = [], [], True
         self.tidy()
+
+    def give_up_unread(self) -> None:
+        """Let sweeps delete the files that this start was the first to find unreadable."""
+        self._given_up = self._newly_unread
 
     def drop_expired(self, waiting: Compaction) -> None:
         """Delete the segments with no live session. A start before the next write finds the copy not whole."""
@@ -238,6 +246,8 @@ class CellFiles:
             sync(self.path / NOTE_NAME)
         for log in self._logs:  # a file's time cannot show a change that was made at the same moment as ours
             self._check_log(log)
+        for path in self._given_up:
+            path.unlink(missing_ok=True)
         self._readable = [path for path in unread.readable(self.path) if path not in self._leftovers and path.exists()]
 
     def distrust_indexes(self) -> None:

@@ -55,6 +55,7 @@ class CellQueue:
         self.files = files
         self.changing = threading.Lock()  # held by the thread that changes or checks the files
         self.problem = ""  # why writes fail, while they do
+        self.lacks_room = False  # that is why
         self.written_again_at = -inf
         self._link = link
         self._room = room  # until this is set, no write is tried
@@ -193,7 +194,8 @@ class CellQueue:
             with self.changing:
                 self._commit(again=bool(self._synced))
         except (OSError, UserError) as error:
-            if not self._room.is_set() or getattr(error, "errno", None) in NO_ROOM:
+            self.lacks_room = not self._room.is_set() or getattr(error, "errno", None) in NO_ROOM
+            if self.lacks_room:
                 with self.changing, suppress(OSError):
                     self._delete_ahead()
             if not self.problem:
@@ -202,7 +204,7 @@ class CellQueue:
             return False
         if self.problem:
             log.warning("writing to %s works again", self.files.path)
-            self.problem = ""
+            self.problem, self.lacks_room = "", False
         return True
 
     def _delete_ahead(self) -> None:

@@ -132,6 +132,12 @@ class DataFolder:
             tidy = {each: each.look() for each in self._queues.values()}
             self._sweeper.submit(watched(self._loop, partial(self._sweep, tidy, (older_than_s, unread_s), done)))
 
+    def give_up_unread(self, cell: int) -> None:
+        self._queue(cell).files.give_up_unread()
+
+    def lacks_room(self, cell: int) -> bool:
+        return self._queue(cell).lacks_room
+
     def close(self) -> None:
         """Finish the queued writes if the disk allows. No more callbacks are made."""
         if self._stop() and self._mending.acquire(timeout=CLOSE_WITHIN_S):

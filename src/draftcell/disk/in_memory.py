@@ -9,6 +9,7 @@ import hashlib
 import logging
 import os
 import shutil
+import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -24,7 +25,7 @@ LOOK_EVERY_S = 1.0
 
 @contextmanager
 def folder_to_open(folder: Path, restart: Callable[[], object]) -> Iterator[Path]:
-    """The copy's name follows from the folder's, so a start deletes any that a killed server has left."""
+    """The copy's name follows from the folder's, so a start deletes any that was left by a killed sweeper."""
     copy = Path(IN_MEMORY + hashlib.sha256(bytes(folder.absolute())).hexdigest()[:16])
     shutil.rmtree(copy, ignore_errors=True)
     if not (needed := _room_needed_bytes(folder)):
@@ -32,9 +33,10 @@ def folder_to_open(folder: Path, restart: Callable[[], object]) -> Iterator[Path
         return
     lack = f"{folder}: upgrading the data folder needs {needed >> 20} MiB free"
     with ExitStack() as stack:
-        stack.callback(os.close, lock(folder))
+        stack.callback(os.close, held := lock(folder))
         stack.callback(shutil.rmtree, copy, ignore_errors=True)
         try:
+            stack.enter_context(_sweeper(copy, held))
             copy.mkdir(0o700)
             for path in filter(Path.is_file, folder.iterdir()):
                 shutil.copy(path, copy)
@@ -43,6 +45,12 @@ def folder_to_open(folder: Path, restart: Callable[[], object]) -> Iterator[Path
         log.error("%s. Until then the server gives what it holds from %s, and saves nothing.", lack, copy)
         stack.callback(asyncio.create_task(_await_room(folder, restart)).cancel)
         yield copy
+
+
+def _sweeper(copy: Path, held: int) -> "subprocess.Popen[bytes]":
+    """It deletes the copy once this process has ended, however that was. It shares the lock, so a start waits."""
+    command = ["/bin/sh", "-c", 'read -r line; command -p rm -rf -- "$0"', str(copy)]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[held], start_new_session=True)
 
 
 def _room_needed_bytes(folder: Path) -> int:

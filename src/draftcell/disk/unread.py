@@ -13,11 +13,16 @@ from draftcell.disk.files import sync
 from draftcell.disk.open_file import STEP_BYTES, OpenFile
 
 
+def place_of(file: OpenFile) -> Path:
+    """Where the original is kept."""
+    return file.path.parents[1] / UNREAD / file.path.name
+
+
 def keep(file: OpenFile) -> None:
     """Call before anything is written to it."""
-    (folder := file.path.parents[1] / UNREAD).mkdir(0o700, exist_ok=True)
+    (folder := place_of(file).parent).mkdir(0o700, exist_ok=True)
     with suppress(FileExistsError):
-        os.link(file.path, folder / file.path.name)
+        os.link(file.path, place_of(file))
     sync(folder)
     sync(folder.parent)
     file.put_back()

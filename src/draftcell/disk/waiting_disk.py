@@ -34,6 +34,12 @@ class WaitingDisk:
     def sweep(self, older_than_s: float, done: Callable[[], object], unread_s: float) -> None:
         raise NotImplementedError("only a running server sweeps")
 
+    def give_up_unread(self, cell: int) -> None:
+        self._files(cell).give_up_unread()
+
+    def lacks_room(self, cell: int) -> bool:
+        return False  # `finish` raises instead
+
     def finish(self) -> None:
         while self._writes:
             files, entries, compaction, done = self._writes.popleft()

@@ -1,5 +1,7 @@
 """How a link between two servers opens, and all that goes back along it."""
 
+import re
+
 import msgspec
 from msgspec import Struct
 
@@ -8,6 +10,11 @@ from draftcell.protocol.workers import ONE, WorkerNumber, Workers
 
 VERSION = 2  # by which servers of 0.4.0 or older refuse all later ones
 UNNAMED_RELEASE = "0.4.0 or older"
+
+
+def release_order(release: str) -> list[int]:
+    """A key by which a later release is the greater."""
+    return [int(number) for number in re.findall(r"\d{1,9}", release)]
 
 
 class Greeting(Struct, array_like=True):

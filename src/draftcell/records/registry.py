@@ -1,7 +1,6 @@
 """The record store's copy of the lineage: whether a server belongs to it, and the operator's changes to it."""
 
 import asyncio
-import re
 import secrets
 import time
 
@@ -10,6 +9,7 @@ from msgspec.structs import replace
 
 from draftcell import __version__
 from draftcell.errors import UserError
+from draftcell.protocol.greeting import release_order
 from draftcell.protocol.peer import Record
 from draftcell.records.identity import describe, identify
 from draftcell.records.lineage import FENCE, Lineage, Stamp, decoded
@@ -137,10 +137,7 @@ def _ours(lineage: Lineage, found: Identity) -> Lineage:
 
 
 def _check_release(lineage: Lineage | None) -> None:
-    def numbers(release: str) -> list[int]:
-        return [int(number) for number in re.findall(r"\d+", release)]
-
-    if lineage is not None and numbers(lineage.release) > numbers(__version__):
+    if lineage is not None and release_order(lineage.release) > release_order(__version__):
         upgraded = f"the fleet has been upgraded to draftcell {lineage.release}, and this is {__version__}"
         raise UserError(f"{upgraded}. Install that release here, and keep the data folder")
 

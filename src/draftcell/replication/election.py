@@ -8,7 +8,7 @@ from statistics import median_low
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
 from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of, on_site
-from draftcell.replication.context import Context
+from draftcell.replication.context import LEFT_BEHIND, Context
 from draftcell.replication.enquiry import Enquiry, latecomers
 from draftcell.replication.holders import accounted_for
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
@@ -54,6 +54,10 @@ class Election:
         self.explained = ""
 
     def tick(self, now: float) -> None:
+        if self._context.left_behind():
+            self._current = False  # so no answer can lead to a claim
+            self._wait_for(LEFT_BEHIND, now)
+            return
         if self._context.site[:1] == (self._context.me.name,) and (claim := self._on_site(now)):
             self._won(claim)
             return
@@ -147,7 +151,8 @@ class Election:
             self.waiting_for, self.awaited = "", []
             # An offer is soon repeated, since a forgotten epoch deposes the primary that hears of it.
             self._poll_at = self._offer_at if now < self._offer_at else now + PROMISED_RESUME_S
-            if newest is not None and (context.copy.table or context.former()):  # its clock tells what has expired
+            if newest is not None and (context.copy.table or context.copy.unread or context.former()):
+                # The primary's answer tells what has expired, and whether the cell can do without this copy.
                 for name in dict.fromkeys(each.primary.name for each in (newest, record or newest)):
                     context.send(name, PreVote(context.cell, 0))
             return

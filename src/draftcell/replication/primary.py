@@ -18,7 +18,7 @@ from draftcell.replication.ageing import Ageing
 from draftcell.replication.catch_up import Adopted
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim, lacking
-from draftcell.replication.context import Context
+from draftcell.replication.context import LEFT_BEHIND, Context
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.follower import Stage
 from draftcell.replication.holders import Former
@@ -302,7 +302,11 @@ class Primary:
         """A primary that can list no standby cannot hand over, and its heartbeats keep others from claiming."""
         stalled = self._copy.synced < self._inheritance.written and self._copy.stalled_s(now) > ABSENT_S
         unlisted = self.membership.record.quorum and self._inheritance.complete and now - self._began_at > GIVE_UP_S
-        if stalled and any(each.stage >= Stage.FILLED and not each.ailing for each in self.in_sync.followers.values()):
+        if self._context.left_behind():
+            self._deposed(LEFT_BEHIND)
+        elif stalled and any(
+            each.stage >= Stage.FILLED and not each.ailing for each in self.in_sync.followers.values()
+        ):
             self._deposed("its disk stalled before it could serve")
         elif unlisted and self.membership.trouble:
             self._deposed("it lost the record store before it could serve")

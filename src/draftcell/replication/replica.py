@@ -143,6 +143,8 @@ class Replica:
         elif isinstance(message, Witness) and self.election is not None:
             if isinstance(role, Standby) and message.known and message.known.primary == sender:
                 role.dismissed_in = message.known.epoch * message.dismisses
+                if message.dismisses and not message.lost and message.known == self.record and self.spare:
+                    role.drop_surplus(message.known, listed=False)
             self._drop_if_expired(sender, message)
             self.election.witnessed(sender, message)
 
@@ -223,5 +225,6 @@ class Replica:
         self.deposed("it has won a later epoch")
         self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
         self.election, self._handover_until = None, 0.0
+        self.context.copy.unread = False  # it may lack what is in those files, so they stay until they expire
         self.role = Primary(self.context, claim, self._serve, self.deposed)
         self.role.tick(self.context.clock.time())

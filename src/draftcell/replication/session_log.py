@@ -59,6 +59,8 @@ class SessionLog:
         self.whole = False  # it once completed a catch-up
         self.in_step_epoch = 0  # the last in which it held all that its primary did
         self.in_step_seq = 0  # and up to which write. It is saved only along with other changes.
+        self.in_step_dated: int | None = None  # of that epoch's record, if it is known
+        self.unread = stored.unread  # some files are, and no primary has needed this copy since the start
         self.removed: Removal | None = None  # if it was dropped with its cell, until it is whole again
         self.absent: Absent | None = None
         self.discarded = False  # by this process, which a record may still list
@@ -82,6 +84,8 @@ class SessionLog:
         self._writes_since = self._bytes_since = self._rewritten_bytes = 0
         self._log_bytes = sum(map(len, stored.entries))
         intact = self._replay(stored)
+        if self.record is not None and self.record.epoch == self.in_step_epoch:
+            self.in_step_dated = self.record.dated
         self._had_text = bool(self.table)  # since the files were last left with none
         self._standing, self._purged_marks = self._standing_now(), self.table.marks
         self._log_second = lines.second_of(self.table.clock)  # when the log began
@@ -105,6 +109,16 @@ class SessionLog:
         """It now has all that this primary had, up to that write."""
         self.whole, self.in_step_epoch, self.in_step_seq, self.removed = True, epoch, seq, None
         self.early, self.served_under = False, _retention(self.record)
+        self.in_step_dated, self.unread = self.record.dated if self.record else None, False
+
+    @property
+    def clogged(self) -> bool:
+        """Its files hold text that has to go, and the disk has no room to write them anew."""
+        return self._had_text and self.purging and self._disk.lacks_room(self._cell)
+
+    def give_up_unread(self) -> None:
+        self.unread = False
+        self._disk.give_up_unread(self._cell)
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece
-from draftcell.replication import catch_up
+from draftcell.replication import catch_up, surplus
 from draftcell.replication.context import Context
 from draftcell.replication.timing import GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions import lines, other_texts
@@ -46,6 +46,19 @@ class Standby:
         self._seq, self.in_step = None, False
         self._copy.discard()
 
+    def drop_surplus(self, record: peer.Record, listed: bool) -> None:
+        """Delete what the disk cannot clean, if the cell has all of it. Call it with a running primary's record.
+
+        A log that cannot be read may hide the date. A recovery would then have needed this process, or a doubt would.
+        """
+        context, copy, dated = self._context, self._copy, self._copy.in_step_dated
+        if copy.unread and surplus.supersedes(record, context.me.name, record.dated if dated is None else dated):
+            context.log("deleting the files that the disk cannot read, since the cell has all of their text")
+            copy.give_up_unread()
+        if not listed and dated is not None and copy.clogged and surplus.supersedes(record, context.me.name, dated):
+            context.log("deleting its copy, since the disk is too full to drop old text and the cell has all the rest")
+            self.discard()
+
     def peer_lost(self, name: str) -> None:
         if self._copy.record is not None and self._copy.record.primary.name == name:
             self.silence.seconds = inf
@@ -63,6 +76,8 @@ class Standby:
             return
         if isinstance(message, peer.Lead | peer.Write):
             self._heard(message)
+        if isinstance(message, peer.Lead) and (message.needed or not surplus.complete(message.record)):
+            copy.unread = False  # that primary may lack what is in those files, so they stay until they expire
         attempt = (message.epoch, message.sync)
         if attempt < self._following:
             return
@@ -164,6 +179,8 @@ class Standby:
         self._copy.early |= write.early
         if write.in_step:
             self.in_step, self._needed = True, False
+            if self._copy.unread:
+                self.drop_surplus(write.record, listed=True)
             self._copy.in_step(write.epoch, write.seq)
             table.cleared |= dict.fromkeys(write.cleared, write.clock)
         # A busy cell's primary needs no fresher news of this server than an idle one's gets.

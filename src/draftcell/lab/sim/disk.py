@@ -209,6 +209,13 @@ class Folder:
         self._start()
 
     unread = False
+    full = False  # that is why it is stuck, while it is
+
+    def give_up_unread(self, cell: int) -> None:
+        """Its reads never fail."""
+
+    def lacks_room(self, cell: int) -> bool:
+        return self.full and bool(self._stuck)
 
     def sweep(self, older_than_s: float, done: Callback, unread_s: float) -> None:
         self._process.call_at(self._process.time(), done)

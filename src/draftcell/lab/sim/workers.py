@@ -89,6 +89,12 @@ class Worker:
 
     unread = False
 
+    def give_up_unread(self, cell: int) -> None:
+        self.parent.folder.give_up_unread(cell)
+
+    def lacks_room(self, cell: int) -> bool:
+        return self.parent.folder.lacks_room(cell)
+
     def sweep(self, older_than_s: float, done: Callback, unread_s: float) -> None:
         self.parent.folder.sweep(older_than_s, self._written(done), unread_s)
 
