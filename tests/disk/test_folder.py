@@ -20,6 +20,7 @@ from draftcell.disk import cell_files, cell_queue, index
 from draftcell.disk.folder import DataFolder
 from draftcell.disk.open_file import CorruptError, OpenFile
 from draftcell.errors import BrokenPromiseError, UserError
+from draftcell.ports import Stored
 
 MIXED = [piece(n, stop=20 - n % 2, prompt=f"<prompt {n}>".ljust(10_000), prefix=("<system>",)) for n in range(120)]
 
@@ -58,7 +59,7 @@ def test_the_writes_of_each_cell_finish_and_load_in_order(tmp_path):
 
     for numbers in (range(150), range(150, 300)):
         asyncio.run(write(numbers))
-        assert logs(tmp_path) == {cell: (entries, True) for cell, entries in model.items()}
+        assert logs(tmp_path) == {cell: Stored(entries, True) for cell, entries in model.items()}
     assert len(finished) == 300 and sorted(finished, key=lambda each: each[0]) == sorted(finished)
 
 
