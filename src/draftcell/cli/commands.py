@@ -53,6 +53,7 @@ COMMANDS = {
         "phones": "Run simulated phones.",
         "readback": "Add what the servers have saved to a history.",
         "check": "Merge histories, and check them against the promises.",
+        "breakdown": "Show where a run's time went, beside its limit.",
     },
     "Simulate": {
         "plan": "Measure an engine, and say how many riders a station can serve.",

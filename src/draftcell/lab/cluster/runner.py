@@ -48,7 +48,7 @@ class _Run:
 
     def __init__(self, scenario: Scenario, cluster: Cluster, history: History, display: Display) -> None:
         self.problems: list[str] = []
-        self.usage = Usage(cluster)
+        self.usage = Usage(cluster, scenario.warmup_s)
         self._clock = RealClock()
         self.start = self._clock.time() + HEAD_START_S
         self._scenario = scenario
@@ -128,7 +128,8 @@ def run_bench(scenario: Scenario, setup: Setup, out: Path, operator: Operator | 
         shutil.copyfile(folder / "scenario.toml", out / LOGS / "scenario.toml")
     report.add_problems(run.problems)
     report.processes = run.usage.totals()
-    report.extra |= {"setup": setup, "seed": scenario.seed, "torn_lines": torn, "usage": run.usage.series()}
+    report.extra |= {"setup": setup, "seed": scenario.seed, "cores": CORES, "torn_lines": torn}
+    report.extra["usage"] = run.usage.series()
     write_report(report, out / "report.json")
     return report
 

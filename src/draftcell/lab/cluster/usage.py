@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from draftcell.disk.writer import PROGRAM as WRITER
 from draftcell.lab.cluster.fleet import Cluster
+from draftcell.lab.cluster.thread_use import Threads
 from draftcell.lab.report.report import ProcessReport
 from draftcell.server.front import MODULE as FRONT
 from draftcell.server.front import SHARED
@@ -40,8 +41,9 @@ class _Sample(Struct):
 
 
 class Usage:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, warmup_s: float = 0.0) -> None:
         self._cluster = cluster
+        self._threads = Threads(warmup_s)
         self._samples: dict[str, list[_Sample]] = {}
         self._last: dict[str, tuple[int, float]] = {}  # the pid and its CPU time
         self._parts: dict[str, dict[str, psutil.Process]] = {}
@@ -73,6 +75,7 @@ class Usage:
         total_s = (samples[-1].cpu_s if samples else 0) + cpu_s - (before_s if pid == process.pid else 0)
         data_mb = _folder_mb(self._cluster.data(name)) if name in self._cluster.servers else 0
         samples.append(_Sample(t, total_s, memory_mb, data_mb))
+        self._threads.sample(name, process.pid, t)
 
     def totals(self) -> list[ProcessReport]:
         return [
@@ -81,6 +84,7 @@ class Usage:
                 cpu_s=round(samples[-1].cpu_s, 2),
                 cpu_percent=_percent(samples[0], samples[-1]),
                 peak_memory_mb=round(max(sample.memory_mb for sample in samples), 1),
+                main_thread=self._threads.uses[name],
             )
             for name, samples in self._samples.items()
         ]

@@ -66,11 +66,22 @@ class VerifierReport(Struct):
     busy: float
 
 
+class ThreadUse(Struct):
+    """After the warm-up, and while it lived. The rest of `measured_s` was idle."""
+
+    measured_s: float = 0.0
+    computing_s: float = 0.0
+    kernel_s: float = 0.0
+    no_core_s: float = 0.0  # ready to run, while other threads had the cores
+    disk_s: float = 0.0
+
+
 class ProcessReport(Struct):
     name: str
     cpu_s: float
     cpu_percent: float  # of one core
     peak_memory_mb: float
+    main_thread: ThreadUse = field(default_factory=ThreadUse)
 
 
 class Report(Punctuality, kw_only=True):

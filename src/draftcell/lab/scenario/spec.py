@@ -316,6 +316,12 @@ class Scenario(Table, frozen=True, kw_only=True):
         return defaultdict(lambda: self.verifier, own)
 
     @property
+    def present_verifiers(self) -> dict[int, VerifierSpec]:
+        """By server, without the servers that have none."""
+        absent, verifiers = {station.server for station in self.stations if station.verifier.absent}, self.verifiers
+        return {server: verifiers[server] for server in range(self.servers) if server not in absent}
+
+    @property
     def phone_counts(self) -> Counter[int]:
         return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
 
