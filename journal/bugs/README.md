@@ -9,7 +9,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | open | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | partly fixed | the model of three cells, and a tester of the core |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
@@ -61,6 +60,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
 | [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | fixed | a tester of the operator's tools |
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | fixed | a tester of the operator's tools |
+| [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | fixed | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | fixed | a tester of the clients |
 | [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | fixed | a tester of the clients |
 | [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | fixed | the test suite, in the simulator |

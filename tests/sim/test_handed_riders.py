@@ -7,6 +7,7 @@ from sim.test_notices import App
 from simulated import LONG, Probe, events, fleet, flowing, running, stored, target
 
 from draftcell.cell.handover.riders import Riders, resumes
+from draftcell.client.phone import Phone
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.protocol import phone as wire
 
@@ -218,3 +219,33 @@ def test_the_last_primary_keeps_room_for_the_texts_that_it_hands_on():
     assert last.resources.prefill.budget.least_limit > 2000  # below which a hub may not cut a worker's part
     sim.run_for(0.5)
     sim.conclude()
+
+
+def test_a_phone_whose_admission_comes_after_the_handover_takes_no_ack_beyond_its_text(monkeypatch):
+    """Its repeated ask is slow to arrive, and so is all that the last primary sent."""
+    sim, answered, late, gaps = running(2, for_s=2), Phone.answered, [], []
+    app = asking(sim, OTHER)
+    app.reply()
+    app.session = app.phone.ask(LONG, app)
+    app.acked = lambda position, tokens: gaps.append(position - len(app.session.tokens))
+
+    def delayed(phone, message, by_primary):
+        if phone is app.phone and message.ticket == app.session.ticket:
+            late.append(message)
+        else:
+            answered(phone, message, by_primary)
+
+    with monkeypatch.context() as slow:
+        slow.setattr(Phone, "answered", delayed)
+        slow.setattr(Riders, "repeats", lambda riders, link, message, now: isinstance(message, wire.Ask))
+        sim.run_for(0.3)
+        drain(sim)
+        sim.run_for(0.6)
+        assert app.session.id is None
+        for message in late:
+            answered(app.phone, message, False)
+        sim.run_for(0.6)
+    had = len(app.session.tokens)
+    sim.run_for(4)
+    assert len(tokens := app.session.tokens) > had and tokens == target(LONG)[: len(tokens)]
+    assert max(gaps) <= 0

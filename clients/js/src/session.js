@@ -19,6 +19,7 @@ const LONG_SILENT = "the reply's cell does not answer, and has not served it for
 
 const littleEndian = (token) => [0, 8, 16, 24].map((shift) => (token >>> shift) & 255);
 const hashOf = (tokens) => crc32(tokens.flatMap(littleEndian));
+const handedTicket = (ticket, id) => ticket ^ (2 ** 30 + (new DataView(id.buffer, id.byteOffset).getUint32(0) >>> 2));
 
 export class Session extends EventTarget {
   finish = null;
@@ -44,6 +45,8 @@ export class Session extends EventTarget {
   #first = null;
   /** Known once it is admitted. */
   #id = null;
+  /** A handover's ticket, whose admission came before the id was known. */
+  #skipped = null;
   /** How many tokens an earlier page had. It may have been shown more, until an ack with tokens has come. */
   #hadBefore = 0;
   #acked = false;
@@ -161,15 +164,21 @@ export class Session extends EventTarget {
     this.#drafting.wake();
   }
 
-  /** After a handover, the cell goes on under this one unasked. */
-  get #handedTicket() {
-    const id = this.#id;
-    if (!id) return null;
-    return this.#ticket ^ (2 ** 30 + (new DataView(id.buffer, id.byteOffset).getUint32(0) >>> 2));
+  /**
+   * Whether the message is for this session. After a handover, the cell goes on under another ticket unasked.
+   *
+   * That ticket follows from the id. If its admission came too soon to be taken, so did its first acks, and later ones
+   * would leave a gap. They are all ignored until the cell admits the session under that ticket again.
+   */
+  #takes({ type, ticket, session }) {
+    if (ticket === this.#ticket) return true;
+    if (type === "Admit" && ticket === handedTicket(this.#ticket, session)) this.#skipped = this.#id ? null : ticket;
+    if (!this.#id || ticket === this.#skipped) return false;
+    return ticket === handedTicket(this.#ticket, this.#id);
   }
 
   receive(message, fromPrimary) {
-    if (message.ticket !== this.#ticket && message.ticket !== this.#handedTicket) return;
+    if (!this.#takes(message)) return;
     if (message.type === "Ack") this.#takeAck(message, fromPrimary);
     else if (message.type === "Admit") this.#admit(message, fromPrimary);
     else if (!fromPrimary) return;

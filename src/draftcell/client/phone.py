@@ -30,7 +30,6 @@ from draftcell.protocol.phone import (
     Prefixes,
     Request,
     encode,
-    handed_ticket,
 )
 from draftcell.protocol.wording import Wording
 
@@ -260,9 +259,7 @@ class Phone:
         session = self._latest
         if session is None or session.over:
             return
-        if (ticket := message.ticket) == session.ticket or (
-            session.id and ticket == handed_ticket(session.ticket, session.id)
-        ):
+        if session.takes(message):
             session.answered(message, by_primary)
             if session.over and isinstance(message, Ack):
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))

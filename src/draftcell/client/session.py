@@ -33,6 +33,7 @@ from draftcell.protocol.phone import (
     encode,
     encode_ask,
     encode_resume,
+    handed_ticket,
 )
 from draftcell.protocol.requests import objection
 from draftcell.protocol.wording import Wording
@@ -127,6 +128,7 @@ class Session:
         self._misses = 0
         self._retry: Timer | None = None
         self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
+        self._skipped: int | None = None  # a handover's ticket, whose admission came before the id was known
         self._proving = False  # it is vouching for what an earlier ask showed
         self._first: Place | None = None  # of a reply that this one has yet to repeat
         voucher.go_on_from(place.terms)
@@ -174,6 +176,20 @@ class Session:
     def _stay_alive(self, now: float) -> None:
         if now - self._links.sent_at >= limits.ALIVE_EVERY_S - TICK_S:
             self._links.send(encode(self.draft.alive(now)))
+
+    def takes(self, message: Answer) -> bool:
+        """Whether the message is for this session. After a handover, the cell goes on under another ticket unasked.
+
+        That ticket follows from the id. If its admission came too soon to be taken, so did its first acks, and later
+        ones would leave a gap. They are all ignored until the cell admits the session under that ticket again.
+        """
+        if message.ticket == self.ticket:
+            return True
+        if isinstance(message, Admit) and message.ticket == handed_ticket(self.ticket, message.session):
+            self._skipped = message.ticket if self.id is None else None
+        if self.id is None or message.ticket == self._skipped:
+            return False
+        return message.ticket == handed_ticket(self.ticket, self.id)
 
     def answered(self, message: Answer, by_primary: bool) -> None:
         if isinstance(message, Ack):
