@@ -1,6 +1,7 @@
 import gc
 import os
 
+import pytest
 from hypothesis import HealthCheck, settings
 
 from draftcell.cli.main import GC_THRESHOLDS
@@ -22,3 +23,9 @@ settings.load_profile("repeatable")
 
 def pytest_collection_finish():
     gc.freeze()
+
+
+@pytest.fixture(autouse=True)
+def own_device(monkeypatch, tmp_path_factory):
+    """Clients remember their replies on disk, and many tests' riders have the same names and questions."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp() / "state" / os.urandom(8).hex()))

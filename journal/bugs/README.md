@@ -10,7 +10,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
-| [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | partly fixed | the model of three cells, and a tester of the core |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
@@ -25,7 +24,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [With a real model, a power cut takes 11 s](slow-start-of-a-real-model.md) | open | a tester of the operator's tools |
 | [An upgrade with 100,000 saved replies takes over 5 s](slow-upgrade-of-a-full-archive.md) | partly fixed | a tester of the operator's tools |
 | [Some rules of saved state had no test that could fail](tests-that-could-not-fail.md) | partly fixed | a review of the tests |
-| [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | partly fixed | the model of saved state, and `chaos` |
 | [Erasures, closed lines and etcd's history grew without a bound](what-only-grows.md) | partly fixed | the authors of [the set of erasures](../erasure-set.md) and of [lines](../lines-and-ranks.md) |
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
@@ -60,6 +58,8 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
 | [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | fixed | a tester of the operator's tools |
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | fixed | a tester of the operator's tools |
+| [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | fixed | the model of saved state, and `chaos` |
+| [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | fixed | the model of three cells, and a tester of the core |
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | fixed | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | fixed | a tester of the clients |
 | [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | fixed | a tester of the clients |

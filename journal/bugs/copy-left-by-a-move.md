@@ -25,7 +25,7 @@ Reading the code also showed that a second fetch on one link left the first behi
 
 ## The tests
 
-`tests/sim/test_trails.py`, and the model's mutants `left-is-whole`, `expired-never-took` and `doubt-never-took`.
+`tests/sim/test_trails.py`, and the model's mutants `left-is-whole`, `expired-never-took` and `doubt-never-took`. `tests/sim/test_restarted_apps.py` has apps that ask again, and those that have kept nothing are expected to fail.
 
 ## What it cost
 
@@ -35,7 +35,7 @@ Reading the code also showed that a second fetch on one link left the first behi
 
 ## What is left
 
-An `Ask` at a cell that the reply never visited, or whose copy has expired since, begins a second text. The clients avoid that while they remember the reply's cell. A restarted app and a phone of 0.5.0 do not.
+An `Ask` at a cell that the reply never visited, or whose copy has expired since, begins a second text. The clients avoid that while they remember the reply's cell. They now [keep that on disk](../remembered-replies.md), so it is left to a phone that has lost its storage, a second device, and a restarted app of 0.6.0.
 With a sound engine the tokens are the same. To that cell the request looks just like a new one, so only asking the whole fleet before each new session would find the reply, and a station that is cut off could then serve nobody.
 If the rider carries the second text to a cell where the first began and stayed, the second wins, since that cell cannot tell whether its acks were ever read.
 
@@ -55,4 +55,3 @@ A copy that 0.5.0 left is the same, byte for byte, as one whose rider went home,
 ## Left to try
 
 A review found that the argument does not cover all that is left. The two histories need a silent cell. While the reply's cell answers, the search with a time limit would find it, and only its cost speaks against that.
-More cheaply, the Python client could keep each reply's cell on disk by itself.

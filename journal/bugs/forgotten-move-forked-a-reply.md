@@ -1,6 +1,6 @@
 # A move that restored disks forgot left two copies that passed for whole
 
-State: partly fixed; the other copy can be served until the missing server is back
+State: fixed for a phone that remembers its reply; the rest is merged into [a copy that a move left](copy-left-by-a-move.md)
 
 Found by: the model of three cells, and a tester of the core, on real processes at 4ce38371
 
@@ -28,8 +28,8 @@ One more row for each move, which `status` counts as a session. After a failover
 ## What is left
 
 Until a few seconds after the missing server returns, the other cell serves its copy to a phone that names no cell. So does a third cell, if the reply moved twice unheard. With a deterministic engine the tokens are the same.
-Left to try: a phone that turns back could name the cell that it tried.
+Both clients now [name the reply's cell and hash even after a restart](../remembered-replies.md), so only a phone that remembers nothing meets this.
 
 ## The tests
 
-In `tests/sim/test_trails.py`: `test_a_move_that_its_rider_never_heard_of_and_her_cell_forgot_is_recalled`, and the last two, of which the second is expected to fail. The model's mutants are `no recall` and `no leap`.
+In `tests/sim/test_trails.py`: `test_a_move_that_its_rider_never_heard_of_and_her_cell_forgot_is_recalled`, and the last one. `tests/sim/test_restarted_apps.py` has the restarted app. The model's mutants are `no recall` and `no leap`.

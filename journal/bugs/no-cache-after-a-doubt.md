@@ -40,7 +40,7 @@ A shared prefix counts once for each waiting reply, so a crowd of those keeps mo
 
 ## What is left
 
-Phones of 0.5.0 and restarted apps do not know the size, so the limit of 45% still holds for them. A phone that first asks after newcomers have filled the cache can also wait.
+Phones of 0.5.0 do not know the size, so the limit of 45% still holds for them. A restarted app now [has it on disk](../remembered-replies.md), but goes on as a plain ask in a doubt, and so keeps no room. A phone that first asks after newcomers have filled the cache can also wait.
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # With an engine that wavers, a forgotten copy can replace shown text
 
-State: partly fixed
+State: fixed for a phone that remembers its reply; the rest is merged into [a copy that a move left](copy-left-by-a-move.md)
 
 Found by: the model of saved state, and `chaos`
 
@@ -28,12 +28,12 @@ I first saved them inside the catch-up, which broke the test that a catch-up yie
 ## What is left
 
 A phone that sends no hash, or resumes from before the texts part, says the same in both histories, so the dates still choose for it.
-No wait would tell it more, and a refusal would lose the reply in both.
+No wait would tell it more, and a refusal would lose the reply in both. So both clients now [send the hash whenever they ask again](../remembered-replies.md), even after a restart.
 
 Two texts of a reply that has moved now change places too, if they have moved equally often. Otherwise a move may have replaced one, and a late message could name the text that the rider gave up.
 So that phone must repeat its request, as for a contested seat. One that has just moved on again repeats it to its new cell, which says so in its `Fetch`. A copy that has been handed on keeps no loser either.
 
 ## The tests
 
-`test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has` in `tests/sim/test_two_histories.py`, and the three after it. The last is expected to fail. The upgrade takes the same path, and has no test of its own.
+`test_whichever_the_dates_choose_a_phone_goes_on_with_the_text_that_it_has` in `tests/sim/test_two_histories.py`, the two after it, and the last in `tests/sim/test_restarted_apps.py`. The upgrade takes the same path, and has no test of its own.
 `tests/sim/test_two_texts_of_a_move.py` has the moves.

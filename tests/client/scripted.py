@@ -26,6 +26,8 @@ def to_message(named):
     for key, value in fields.items():
         if key in BINARY_FIELDS and isinstance(value, str):
             fields[key] = bytes.fromhex(value)
+        elif key == "erasures":
+            fields[key] = tuple(map(bytes.fromhex, value))
         elif key == "order":
             fields[key] = (wire.TreeOrder if "least" in value else wire.Order)(**value)
         elif key == "request":
@@ -123,11 +125,20 @@ class RankedDrafter:
         self.step = None
 
 
+class Storage(dict):
+    def read(self, rider):
+        return self.get(rider, b"")
+
+    def update(self, rider, change):
+        self[rider] = change(self.read(rider))
+
+
 class World(Listener):
     def __init__(self, servers=SERVERS, name="ada"):
         self.clock, self.drafter = Clock(), Drafter()
         self.links, self.dialled, self.sent = {}, [], []
-        self.phone = Phone(self.clock, self, self.drafter, servers, 0, name)
+        self.storage = Storage()
+        self.phone = Phone(self.clock, self, self.drafter, servers, 0, name, storage=self.storage)
 
     def dial(self, url, receiver):
         self.dialled.append(url)
@@ -168,6 +179,13 @@ class World(Listener):
 
     def move(self, servers, cell):
         self.phone.move(servers, cell)
+
+    def restart(self, servers, cell):
+        """Whatever the old phone does as it closes, a killed app would not have done."""
+        self.storage = Storage(self.storage)
+        self.phone.close()
+        self.sent = []
+        self.phone = Phone(self.clock, self, self.drafter, servers, cell, "ada", storage=self.storage)
 
     def receive(self, url, message):
         link, data = self.links[url], wire.encode(to_message(message))

@@ -139,14 +139,6 @@ def test_a_cell_that_says_it_never_took_a_reply_does_not_take_it_from_a_late_ans
     assert sim.primary(4).node.copies[4].table.get(SESSION) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy-left-by-a-move.md")
-def test_a_cell_that_the_reply_never_visited_finds_it():
-    sim = fleet()
-    _, shown = moved(sim)
-    (again := Probe(sim, cell=2)).ask(LONG)
-    assert again.wait_for(wire.Ack).tokens[: len(shown)] == shown
-
-
 def test_a_second_fetch_on_one_link_replaces_the_first():
     sim = fleet()
     early, heal = leave(sim, begin(sim)), part(sim)
@@ -438,12 +430,3 @@ def test_a_copy_that_was_taken_back_unheard_and_forgotten_does_not_undo_a_later_
     start()
     sim.run_for(10)
     assert whole_reply_at(sim, 0, shown)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forgotten-move-forked-a-reply.md")
-def test_a_forgotten_move_is_recalled_before_the_missing_server_returns():
-    sim = fleet()
-    shown, old = leave(sim, begin(sim)), backup(sim, 0)
-    visit(sim, 4, shown, from_cell=0)  # unheard
-    restore(sim, 0, old)
-    assert whole_reply_at(sim, 4, shown + leave(sim, vouching(sim, 0, shown, 0, doubted=0)))

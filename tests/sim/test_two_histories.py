@@ -144,16 +144,6 @@ def test_the_text_that_lost_is_erased_and_expires_as_any_other(erased):
     assert not any(table.owned_by({owner("probe")}) for table in tables)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="wavering-engine-under-wrong-dates.md")
-def test_a_phone_that_has_kept_nothing_gets_the_text_that_was_shown_last():
-    history, _ = with_two_texts(wrong_dates=True)
-    history.sim.watch.excuse(SESSION)
-    history.recover()
-    shown = history.text
-    history.ask_again(1)
-    assert history.text[: len(shown)] == shown
-
-
 @pytest.mark.parametrize("after_s", [0.0, 0.004, 0.008, 0.015, 0.03, 0.06])
 def test_a_stale_tail_gains_nothing_from_a_recovery_that_a_second_power_cut_ends(after_s):
     history = History(servers=3)

@@ -74,6 +74,11 @@ export interface Cell {
   cell: number;
 }
 
+export interface PlaceStorage {
+  getItem(name: string): string | null;
+  setItem(name: string, value: string): void;
+}
+
 export interface PhoneOptions {
   servers: readonly string[];
   cell?: number;
@@ -81,6 +86,8 @@ export interface PhoneOptions {
   drafter?: Drafter | null;
   tokenizer?: number;
   decode?: ((tokens: number[]) => string) | null;
+  /** Where a later run finds its replies' cells. By default `localStorage`, or a folder in Node.js. Null for nowhere. */
+  storage?: PlaceStorage | null;
   WebSocket?: WebSocketClass;
 }
 

@@ -34,6 +34,11 @@ export function checkStation(servers, cell) {
   demand(isCount(cell), "cell must be a whole number");
 }
 
+export function checkStorage(storage) {
+  const stores = typeof storage?.getItem === "function" && typeof storage?.setItem === "function";
+  demand(storage === null || stores, "storage must be null, or have getItem and setItem as localStorage does");
+}
+
 export function checkStop(stop) {
   demand(
     Array.isArray(stop) && stop.length <= 8 && stop.every(isStop),

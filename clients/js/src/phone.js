@@ -1,11 +1,12 @@
 import { Drafting } from "./drafting.js";
 import { PhoneError } from "./error.js";
-import { checkIdentity, checkRequest, checkStation } from "./limits.js";
+import { checkIdentity, checkRequest, checkStation, checkStorage } from "./limits.js";
 import { Links } from "./links.js";
 import { Places } from "./places.js";
 import { Quoter } from "./quoting.js";
 import { Reply } from "./reply.js";
 import { Session } from "./session.js";
+import { usualStorage } from "./storage.js";
 import { Voucher } from "./vouching.js";
 
 const TICK_MS = 50;
@@ -21,7 +22,7 @@ export class Phone {
   #session = null;
   #tickets = 0;
   #enquiries = 0;
-  #places = new Places();
+  #places;
   #timer = null;
   /** The calls of `prefixes` and `notice` that are waiting for a primary. */
   #waiting = [];
@@ -39,14 +40,18 @@ export class Phone {
     tokenizer = drafter?.tokenizer ?? 0,
     decode = null,
     locate = null,
+    storage = usualStorage(),
     WebSocket = globalThis.WebSocket,
   }) {
     checkIdentity(credential, tokenizer);
     checkStation(servers, cell);
+    checkStorage(storage);
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
     this.#hello = { type: "Hello", version: 1, credential, tokenizer, relays: true };
     this.#WebSocket = WebSocket;
     this.#locate = locate;
+    this.#places = new Places(storage);
+    if (typeof credential === "string") this.#places.greetedWith(credential);
     this.#drafting = new Drafting(drafter);
     this.#drafts = drafter !== null;
     this.#draftersTokenizer = tokenizer;
@@ -89,10 +94,11 @@ export class Phone {
       this.move({ servers: this.#links.seeds, cell: this.#hello.cell });
     }
     const drafting = `${tokenizer}` === `${this.#draftersTokenizer}` ? this.#drafting : new Drafting(null);
-    const place = this.#places.of(checked);
+    const place = this.#places.of(checked, isNew);
     // An app's retry may still call a request new.
     const voucher = new Voucher(isNew && !place.shown, place.terms);
-    this.#session = new Session(checked, () => ++this.#tickets, voucher, drafting, this.#quoter, place, earlier);
+    const nextTicket = () => ++this.#tickets;
+    this.#session = new Session(checked, nextTicket, voucher, drafting, this.#quoter, this.#places, place, earlier);
     this.#session.wording = wording;
     try {
       this.#session.enter(this.#hello.cell, this.#links);
@@ -154,7 +160,10 @@ export class Phone {
       WebSocket: this.#WebSocket,
       prefixes: () => this.#quoter.prefixes,
       begun: () => Boolean(this.#running?.admitted),
-      onToken: (token) => this.#links.greetWith(token),
+      onToken: (token) => {
+        this.#places.greetedWith(token);
+        return this.#links.greetWith(token);
+      },
       onSwitch: () => {
         this.#takePrefixes();
         this.#running?.switched();

@@ -40,6 +40,7 @@ export class Session extends EventTarget {
   #misses = 0;
   #links;
   #cell;
+  #places;
   #place;
   /** The place of a reply that this one has yet to repeat. */
   #first = null;
@@ -52,8 +53,8 @@ export class Session extends EventTarget {
   #acked = false;
   /** The term of another cell, which has the reply and is in doubt. */
   #doubtThere = null;
-  /** It is vouching for what an earlier ask showed. */
-  #proving = false;
+  /** The cell could not match what an earlier ask showed. */
+  #proofFailed = false;
   #quotable = false;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
@@ -71,7 +72,7 @@ export class Session extends EventTarget {
   #orderedAt = null;
 
   /** `earlier` is what an earlier page had of the reply: its `tokens`, and its `session` and `cell` if it knew them. */
-  constructor(request, nextTicket, voucher, drafting, quoter, place, earlier) {
+  constructor(request, nextTicket, voucher, drafting, quoter, places, place, earlier) {
     super();
     this.request = request;
     this.chain = new (drafting.ranked ? Tree : Chain)(request.maxTokens);
@@ -80,6 +81,7 @@ export class Session extends EventTarget {
     this.#voucher = voucher;
     this.#drafting = drafting;
     this.#quoter = quoter;
+    this.#places = places;
     this.#place = place;
     this.#hadBefore = earlier?.tokens.length ?? 0;
     if (earlier?.session) {
@@ -112,7 +114,18 @@ export class Session extends EventTarget {
     return this.withheld ? null : this.#id && { session: this.#id, cell: this.#place.cell };
   }
 
-  /** The session to resume. A request that is asked again has one too, if another cell has its reply. */
+  /**
+   * Whether it is resuming by the hash of what an earlier ask showed, as every remembered reply does first.
+   *
+   * The cell can then choose the copy that has that text, and be sure of it even in a doubt. Once it has admitted the
+   * session, its first ack leaves a gap, and the phone resumes from the start.
+   */
+  get #proving() {
+    const remembered = this.#place.session !== null && this.#place.length > 0;
+    return remembered && !this.#id && !this.#proofFailed;
+  }
+
+  /** The session to resume. A request that is asked again has one too, unless an ask can find its reply. */
   get #resumed() {
     return this.#id ?? (this.#place.cell === this.#cell && !this.#proving ? null : this.#place.session);
   }
@@ -139,6 +152,7 @@ export class Session extends EventTarget {
 
   /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
   ask(repeats = 0) {
+    if (this.#links.primary) this.#places.recall(this.#place);
     this.chain.unsend();
     const pacedMs = this.#resumed ? 0 : this.#links.pacer.waitMs;
     const request = { ...this.#worded(), ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
@@ -184,7 +198,6 @@ export class Session extends EventTarget {
     else if (!fromPrimary) return;
     else if (message.type === "Wait") this.#wait(message);
     else if (message.type === "Refuse") this.#refuse(message);
-    else if (this.#proving) this.#giveUpProof();
     else if (message.code === "missing_text") this.#askWithMore();
     else if (message.type === "Error") this.#fail(message);
   }
@@ -216,34 +229,32 @@ export class Session extends EventTarget {
   }
 
   #vouchTo(cell, epoch, doubt) {
-    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, this.#hasAll || this.#proving);
+    const namesAllShown = this.#hasAll || (this.#proving && this.#place.sure && this.#coversEarlierPage);
+    const { vouch, renew } = this.#voucher.sending(cell, epoch, doubt, namesAllShown);
     if (renew) this.#ticket = this.#nextTicket();
     return vouch;
   }
 
-  /** By earlier asks of this request. */
-  get #knowsAllShown() {
-    const { sure, session, length } = this.#place;
-    return Boolean(sure && session && length > 0 && length >= this.#hadBefore);
+  /** Whether the place has a hash of some text, and of no less than the app brought with it. */
+  get #coversEarlierPage() {
+    return this.#place.length >= Math.max(this.#hadBefore, 1);
   }
 
   get #hasAll() {
     return this.#acked && !this.withheld && this.chain.final.length >= this.#hadBefore;
   }
 
-  /**
-   * A cell in doubt cannot take a repeated request's word from position 0, since the app has had more. So the phone
-   * resumes from where it had got to. The cell is then sure of the reply, and can give it all.
-   */
-  #prove(reason) {
-    if (this.#id || this.#proving || !this.#knowsAllShown || reason !== IN_DOUBT) return false;
-    [this.#proving, this.#ticket] = [true, this.#nextTicket()];
+  /** Puts the text that the app has in the reply's place. False if an earlier ask gave it more. */
+  #noteShown(whole = false) {
+    const { shown } = this;
+    if (this.withheld || !(whole || shown.length >= Math.max(this.#place.length, 1))) return false;
+    this.#places.store(Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown) }));
     return true;
   }
 
-  /** The reply may simply have expired. */
+  /** The cell lacks that text. The reply may simply have expired, so the request goes on without it. */
   #giveUpProof() {
-    [this.#proving, this.#place.sure, this.#ticket] = [false, false, this.#nextTicket()];
+    [this.#proofFailed, this.#place.sure, this.#ticket] = [true, false, this.#nextTicket()];
     this.ask();
   }
 
@@ -252,16 +263,17 @@ export class Session extends EventTarget {
    * it. Another text is neither shown, nor carried to a cell where it could replace the first.
    */
   #startOver({ expired }) {
-    [this.#ticket, this.#proving] = [this.#nextTicket(), false];
+    this.#ticket = this.#nextTicket();
     if (this.#place.length > 0 && !expired) [this.#first, this.#place] = [this.#place, { ...NOWHERE }];
-    else Object.assign(this.#place, { session: null, length: 0 });
+    else this.#places.store(Object.assign(this.#place, { session: null, length: 0 }));
   }
 
   #mayRepeat(first, finished) {
     const { final } = this.chain;
     if (final.length < first.length) return !finished;
     if (hashOf(final.slice(0, first.length)) !== first.textHash) return false;
-    this.#place = Object.assign(first, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
+    const { erasures } = this.#place;
+    this.#place = Object.assign(first, { session: this.#id, cell: this.#cell, servedOn: Date.now(), erasures });
     this.#first = null;
     return true;
   }
@@ -285,6 +297,8 @@ export class Session extends EventTarget {
     if (code === "unknown_session" && !this.#id && this.#resumed) {
       this.#startOver({ expired: true });
       this.ask();
+    } else if (this.#proving && code !== "other_model") {
+      this.#giveUpProof();
     } else {
       const savedDiffers = code === "text_differs" && !this.#acked;
       const options = wording && { cause: { wording, servers } };
@@ -311,17 +325,16 @@ export class Session extends EventTarget {
   }
 
   #wait({ reason, term }) {
-    if (reason === LONG_SILENT && !this.#id && this.#knowsAllShown) {
+    if (reason === LONG_SILENT && !this.#id && this.#coversEarlierPage) {
       this.#startOver({ expired: false });
       return this.ask();
     }
     if (term && `${term}` !== `${this.#doubtThere}`) {
       this.#doubtThere = term;
-      this.#prove(reason);
       return this.ask();
     }
     if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof();
-    if (this.#prove(reason) || this.#askAt === null) return this.ask();
+    if (this.#askAt === null) return this.ask();
     this.refusal = reason;
     this.#repeats = 1;
     this.wantsSpares = true;
@@ -330,20 +343,23 @@ export class Session extends EventTarget {
   #refuse({ retry_ms, reason }) {
     // The admission of another ask has overtaken this, as from the last primary.
     if (--this.#asks > 0 && this.#id) return this.ask();
-    if (this.#prove(reason)) return this.ask();
+    if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof();
     this.#askAt = performance.now() + Math.max(retry_ms, LEAST_RETRY_MS);
     this.refusal = reason;
     this.#repeats = 0;
     this.#refused = this.wantsSpares = true;
   }
 
-  #admit({ session, room }, fromPrimary) {
+  #admit({ session, room, erasures = [] }, fromPrimary) {
+    const moved = this.#place.cell !== this.#cell;
     if (room) this.#place.room = room;
     this.#id ??= session;
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
     this.#quotable = true;
     Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
-    [this.#doubtThere, this.#proving] = [null, false];
+    this.#place.erasures = erasures.map((erasure) => erasure.join());
+    if (moved && this.#place.length > 0) this.#places.store(this.#place);
+    this.#doubtThere = null;
     this.#changed();
     if (!fromPrimary) return;
     this.#askAt = this.refusal = null;
@@ -379,6 +395,10 @@ export class Session extends EventTarget {
     if (this.#first && !this.#mayRepeat(this.#first, ack.finish !== 0)) {
       const message = "the first reply's cell does not answer, and this one gives another; ask with a new seed";
       return this.abandon(new PhoneError("contradiction", message));
+    }
+    if (fresh.length > 0 && this.#place.length === 0) {
+      this.#place.sure = false;
+      this.#noteShown(); // in case the app is killed in mid-reply
     }
     if (ack.finish !== 0) {
       this.leave();
@@ -426,9 +446,7 @@ export class Session extends EventTarget {
   }
 
   end({ finish = null, error = null }) {
-    const { shown } = this;
-    if (shown.length > this.#place.length || (finish && finish !== "cancelled"))
-      Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown), sure: this.#hasAll });
+    if (this.#noteShown(finish !== null && finish !== "cancelled")) this.#place.sure = this.#hasAll;
     this.finish = finish;
     this.error = error;
     this.refusal = null;

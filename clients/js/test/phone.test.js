@@ -334,7 +334,8 @@ test("a drafter that failed is tried again in the next reply", async (t) => {
   let calls = 0;
   const script = new Script(t, { guess: () => (calls++ ? [[11, 1]] : assert.fail("out of memory")) });
   const second = (step) => ({ ...step, message: { ...step.message, ticket: 2 } });
-  await script.run(...admitted(), ack(A, 0, [10], 1), { do: "cancel" }, ASK, sent({ type: "Leave" }, { type: "Ask" }));
+  const next = { ...ASK, request: { ...ASK.request, seed: 3 } };
+  await script.run(...admitted(), ack(A, 0, [10], 1), { do: "cancel" }, next, sent({ type: "Leave" }, { type: "Ask" }));
   await script.run(second(admit(A)), second(ack(A, 0, [10], 1)), sent({ tokens: [11] }));
 });
 

@@ -16,6 +16,7 @@ export function fromJson(json) {
   const binary = BINARY[message.type];
   if (binary in message) message[binary] = Uint8Array.from(Buffer.from(message[binary], "hex"));
   if (typeof message.request?.seed === "string") message.request.seed = BigInt(message.request.seed);
+  if (message.erasures) message.erasures = message.erasures.map((hex) => Uint8Array.from(Buffer.from(hex, "hex")));
   if (message.shape) message.shape = Uint8Array.from(Buffer.from(message.shape, "hex"));
   return message;
 }
@@ -46,6 +47,7 @@ export class Script {
   timersStopped = false;
 
   #timers;
+  #options;
   #cell = 0;
   #sleptMs = 0;
 
@@ -58,8 +60,10 @@ export class Script {
     Date.now = () => this.now + this.#sleptMs;
     test.after(() => (Date.now = realDate));
     this.drafter = drafter;
-    const servers = ["ws://a", "ws://b", "ws://c"];
-    this.phone = new Phone({ servers, credential, drafter, WebSocket: this.#socketClass() });
+    const items = new Map();
+    this.storage = { getItem: (name) => items.get(name) ?? null, setItem: (name, value) => items.set(name, value) };
+    this.#options = { credential, drafter, storage: this.storage, WebSocket: this.#socketClass() };
+    this.phone = new Phone({ servers: ["ws://a", "ws://b", "ws://c"], ...this.#options });
   }
 
   async run(...steps) {
@@ -151,6 +155,14 @@ export class Script {
     move: ({ servers, cell }) => {
       this.#cell = cell;
       this.phone.move({ servers, cell });
+    },
+    restart: ({ servers, cell }) => {
+      // Whatever the old phone does as it closes, a killed app would not have done.
+      const { setItem } = this.storage;
+      this.storage.setItem = () => {};
+      this.phone.close();
+      [this.storage.setItem, this.sent, this.#cell] = [setItem, [], cell];
+      this.phone = new Phone({ servers, cell, ...this.#options });
     },
     receive: ({ url, message }) => this.#deliver(this.sockets.get(url), fromJson(message)),
     close: ({ url, reason }) => {

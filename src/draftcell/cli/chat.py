@@ -61,7 +61,7 @@ def chat(
     conversation = Conversation(text, system, max_tokens)
 
     async def connect() -> Client:
-        return source.client()
+        return source.client(remember=seed is not None)
 
     async def take_turn(stations: Stations, line: str) -> None:
         while True:

@@ -216,8 +216,11 @@ class Phones:
     def drafts_with_a_model(self) -> bool:
         return self.drafter not in (STAND_IN, "none") and not is_table(self.drafter)
 
-    def client(self, number: int = 0, staff: bool = False) -> Client:
-        """Call inside the event loop. With a token file, `number` picks the token."""
+    def client(self, number: int = 0, staff: bool = False, remember: bool = False) -> Client:
+        """Call inside the event loop. With a token file, `number` picks the token.
+
+        Say `remember` if a later run may repeat its requests. Without a token file, that run has another name.
+        """
         try:
             return Client(
                 self.stations.servers[self.stations.cell],
@@ -228,6 +231,7 @@ class Phones:
                 tls=self._tls,
                 patience_s=self._options.patience_s,
                 locate=self._locate,
+                remember=remember and self.tokens is not None,
             )
         except ValueError as error:
             raise UserError(str(error)) from None

@@ -3,9 +3,7 @@
 import contextlib
 from pathlib import Path
 
-import jwt
-
-from draftcell.client.credential import check_credential
+from draftcell.client.credential import check_credential, claims_of, rider_of
 from draftcell.errors import UserError
 from draftcell.textfile import read_text
 
@@ -37,18 +35,11 @@ class TokenFile:
             if text != self._text:
                 if self._staff and not all(map(is_staff, text.split())):
                     raise ValueError("one is not for staff; `draftcell token staff` makes those")
-                self._tokens |= {str(_claims(token).get("sub")): check_credential(token) for token in text.split()}
+                self._tokens |= {rider_of(token): check_credential(token) for token in text.split()}
                 self._text = text
         except ValueError as error:
             raise UserError(f"{self._path}: cannot read the tokens: {error}") from error
 
 
 def is_staff(token: str) -> bool:
-    return _claims(token).get("staff") is True
-
-
-def _claims(token: str) -> dict[str, object]:
-    try:
-        return jwt.decode(token, options={"verify_signature": False})
-    except jwt.InvalidTokenError:
-        return {"sub": token}  # in a fleet with no secret, a credential is a name
+    return claims_of(token).get("staff") is True

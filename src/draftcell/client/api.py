@@ -6,6 +6,7 @@ import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from pathlib import Path
 from typing import Self, TypeVar
 
 from msgspec import Struct
@@ -25,6 +26,7 @@ from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import ANSWER_WITHIN_S, Listener
 from draftcell.client.station import find_model, find_station
+from draftcell.client.storage import FolderStorage
 from draftcell.client.tls import system_tls
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.ngrams.drafter import NgramDrafter
@@ -227,6 +229,7 @@ class Client:
     `text` is the tokenizer of the cell's model, which the cell then checks.
     A reply fails once the cell has shown no progress for `patience_s` of the time in which this process ran.
     `locate` gives a cell's present servers and number, or its successor's. It is called when no known server answers.
+    `remember` is the folder in which a later run of the app finds where its replies are: True for the usual one.
     """
 
     def __init__(
@@ -241,6 +244,7 @@ class Client:
         patience_s: float = 30.0,
         network: Network | None = None,
         locate: Locate | None = None,
+        remember: Path | bool = True,
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
@@ -256,7 +260,8 @@ class Client:
         network = network or WebSocketNetwork(tls)
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         token = credential if isinstance(credential, str) else Renewable(credential)
-        self._phone = Phone(self._clock, network, drafter, servers, cell, token, text)
+        storage = None if remember is False else FolderStorage(None if remember is True else Path(remember))
+        self._phone = Phone(self._clock, network, drafter, servers, cell, token, text, storage)
         self._phone.told, self._phone.astray = self._told, self._astray
         self._find_model = partial(find_model, credential=credential, tls=tls, patience_s=patience_s, network=network)
         self._locate = locate
@@ -276,6 +281,7 @@ class Client:
         drafter: Drafter | RankedDrafter | None = None,
         tls: ssl.SSLContext | None = None,
         patience_s: float = 30.0,
+        remember: Path | bool = True,
     ) -> Self:
         """A client at that station. Unless given its own, it has the fleet's tokenizer and any published n-grams."""
         find = partial(find_station, url, tls=tls, patience_s=patience_s)
@@ -293,7 +299,7 @@ class Client:
             cells.add(again.cell)
             return again.servers, again.cell
 
-        phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s)
+        phone = partial(cls, text=text, drafter=drafter, tls=tls, patience_s=patience_s, remember=remember)
         client = phone(found.servers, credential, cell=found.cell, locate=locate)
         client._in_use = own_text, template_sum(own_text)
         client._plain = None if own_text else Wording()

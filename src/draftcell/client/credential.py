@@ -1,9 +1,13 @@
 """A phone's token, where the app can supply a newer one."""
 
 import asyncio
+import base64
 import inspect
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import msgspec
 
 from draftcell.protocol.limits import MAX_CREDENTIAL_CHARS
 
@@ -14,6 +18,18 @@ def check_credential(credential: str) -> str:
     if not isinstance(credential, str) or not 0 < len(credential) <= MAX_CREDENTIAL_CHARS:
         raise ValueError(f"a credential must have from 1 to {MAX_CREDENTIAL_CHARS} characters")
     return credential
+
+
+def claims_of(token: str) -> dict[str, object]:
+    """What a token says of its holder, unchecked. Loading PyJWT for this would hold a first request up for 0.1 s."""
+    with suppress(ValueError, msgspec.DecodeError):
+        _, payload, _ = token.split(".")
+        return msgspec.json.decode(base64.urlsafe_b64decode(payload + "=="), type=dict[str, object])
+    return {"sub": token}  # in a fleet with no secret, a credential is a name
+
+
+def rider_of(token: str) -> str:
+    return str(claims_of(token).get("sub"))
 
 
 class Renewable:

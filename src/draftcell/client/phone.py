@@ -9,7 +9,7 @@ from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Line, Links
-from draftcell.client.places import Places
+from draftcell.client.places import Places, Storage
 from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, checked_request
 from draftcell.client.tree import Tree
@@ -81,6 +81,7 @@ class Phone:
         cell: int,
         credential: str | Renewable,
         text: Text | None = None,
+        storage: Storage | None = None,
     ) -> None:
         self.quoter = Quoter(text)
         self.cell = cell
@@ -101,7 +102,7 @@ class Phone:
         )
         self._ticket = 0
         self._latest: Session | None = None
-        self._places = Places()
+        self._places = Places(clock, storage)
         self.links = self._link_to(servers, cell)
 
     @property
@@ -116,6 +117,7 @@ class Phone:
     def forget(self, kept: Kept) -> None:
         """Drop what it has of sessions that are over, and that the cell has erased or may have expired."""
         now, latest, drafter = self._clock.time(), self._latest, self._drafter
+        self._places.forget(kept.erasures)
         self.quoter.earlier = [each for each in self.quoter.earlier if kept.spares(each.erasures, now - each.at)]
         if latest is not None and latest.over and not kept.spares(latest.erasures, now - latest.advanced_at):
             self._latest = None
@@ -128,9 +130,9 @@ class Phone:
     def ask(self, request: Request, listener: Listener, new: bool = False, wording: Wording | None = None) -> Session:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
-        place = self._places.of(request := checked_request(request))
+        place = self._places.of(request := checked_request(request), new)
         self.denial = None
-        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), place
+        asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), self._places, place
         fits = self._drafter.tokenizer == self._tokenizer
         drafting = self._drafting if fits else partial(Chain, self._clock, NoDrafter(), Pace())
         session = Session(self._clock, self.links, drafting, *asking, request, listener, wording)
@@ -211,6 +213,7 @@ class Phone:
 
     def _greet_with(self, token: str) -> None:
         """A token goes to every link that waits, since a slow function may answer only after the asker is gone."""
+        self._places.greeted_with(token)
         hello = encode(Hello(VERSION, self.cell, token, self._tokenizer, self.quoter.prefixes.version, True))
         for line in self.links.ungreeted:
             line.greeted, line.prefixes = True, self.quoter.prefixes

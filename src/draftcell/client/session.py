@@ -8,7 +8,7 @@ import msgspec
 from draftcell.client.drafting import LARGEST_COUNT, Drafting
 from draftcell.client.errors import ClientError, ContradictionError, OtherModelError, RequestError, UnavailableError
 from draftcell.client.links import TICK_S, Links
-from draftcell.client.places import LONGEST_RETENTION_S, Place
+from draftcell.client.places import LONGEST_RETENTION_S, Place, Places
 from draftcell.client.quoting import Quoter
 from draftcell.client.vouching import Voucher
 from draftcell.ports import Clock, Timer
@@ -97,6 +97,7 @@ class Session:
         cell: int,
         next_ticket: Callable[[], int],
         voucher: Voucher,
+        places: Places,
         place: Place,
         request: Request,
         to: Listener,
@@ -118,6 +119,7 @@ class Session:
         self._cell = cell
         self._next_ticket = next_ticket
         self._voucher = voucher
+        self._places = places
         self._place = place
         self._wording = wording
         self._answer_by: float | None = None  # set while an ask or a resume is unanswered
@@ -129,7 +131,7 @@ class Session:
         self._retry: Timer | None = None
         self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
         self._skipped: int | None = None  # a handover's ticket, whose admission came before the id was known
-        self._proving = False  # it is vouching for what an earlier ask showed
+        self._proof_failed = False  # the cell could not match what an earlier ask showed
         self._first: Place | None = None  # of a reply that this one has yet to repeat
         voucher.go_on_from(place.terms)
         if self._resumed is not None and not place.shown and clock.date() > place.served_on + LONGEST_RETENTION_S:
@@ -158,6 +160,7 @@ class Session:
             self.end(UnavailableError("the rider moved while a silent cell's reply was being made anew; ask again"))
 
     def switched(self) -> None:
+        self._places.recall(self._place)
         if self.id is not None or self._retry is None:
             self._ask()
 
@@ -202,13 +205,13 @@ class Session:
             self._wait(message)
         elif isinstance(message, Refuse):
             self._refuse(message)
-        elif self._proving:
-            self._give_up_proof()
         elif isinstance(message, OtherModel):
             self.end(OtherModelError(message.message, message.wording, self._links.to_ask(message.servers)))
         elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
             self._start_over(expired=True)
             self._ask()
+        elif self._proving:
+            self._give_up_proof()
         elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
         elif self.id is None:
@@ -220,50 +223,61 @@ class Session:
         self._listener.ended(error)
 
     def stop(self) -> None:
-        if not self.over and (len(self.shown) > self._place.length or self.finish):
-            self._place.length, self._place.text_hash = len(self.tokens), hash_of(array("I", self.tokens))
+        if not self.over and self._note_shown():
             self._place.sure = True
         self.over = True
         self._cancel_retry()
         self.draft.stop()
         self._links.need(False)
 
+    def _note_shown(self) -> bool:
+        """Put the text that the app has in the reply's place. False if an earlier ask gave it more."""
+        place, shown = self._place, self.shown
+        if self.withheld or not (self.finish or len(shown) >= max(place.length, 1)):
+            return False
+        place.length, place.text_hash = len(shown), hash_of(array("I", shown))
+        self._places.store(place)
+        return True
+
+    @property
+    def _proving(self) -> bool:
+        """Whether it is resuming by the hash of what an earlier ask showed, as every remembered reply does first.
+
+        The cell can then choose the copy that has that text, and be sure of it even in a doubt. Once it has admitted
+        the session, its first ack leaves a gap, and the phone resumes from the start.
+        """
+        remembered = self._place.session is not None and self._place.length > 0
+        return remembered and self.id is None and not self._proof_failed
+
     @property
     def _resumed(self) -> bytes | None:
-        """The session to resume. A request that is asked again has one too, if another cell has its reply."""
-        return self.id or (None if self._place.cell == self._cell and not self._proving else self._place.session)
-
-    def _prove(self, reason: str) -> bool:
-        """A cell in doubt cannot take a repeated request's word from position 0, since the app has had more.
-
-        So the phone resumes from where it had got to. The cell is then sure of the reply, and can give it all.
-        """
-        known = self._place.sure and self._place.session and self._place.length
-        if self.id is None and not self._proving and known and reason == IN_DOUBT:
-            self._proving, self.ticket = True, self._next_ticket()
-            return True
-        return False
+        """The session to resume. A request that is asked again has one too, unless an ask can find its reply."""
+        if self.id is not None:
+            return self.id
+        return self._place.session if self._proving or self._place.cell != self._cell else None
 
     def _give_up_proof(self) -> None:
-        """The reply may simply have expired."""
-        self._proving, self._place.sure, self.ticket = False, False, self._next_ticket()
+        """The cell lacks that text. The reply may simply have expired, so the request goes on without it."""
+        self._proof_failed, self._place.sure, self.ticket = True, False, self._next_ticket()
         self._ask()
 
     def _start_over(self, expired: bool) -> None:
         """The app did ask, so it may. But a first reply that may still exist stays the request's, until this one has
         repeated it. Another text is neither shown, nor carried to a cell where it could replace the first.
         """
-        place, self.ticket, self._proving = self._place, self._next_ticket(), False
+        place, self.ticket = self._place, self._next_ticket()
         if place.length and not expired:
             self._first, self._place = place, Place()
         else:
             place.session, place.length = None, 0
+            self._places.store(place)
 
     def _may_repeat(self, first: Place, finish: Finish) -> bool:
         if len(self.tokens) < first.length:
             return not finish
         if same := hash_of(array("I", self.tokens[: first.length])) == first.text_hash:
             first.session, first.cell, first.served_on = self.id, self._cell, self._clock.date()
+            first.erasures = self.erasures
             self._first, self._place = None, first
         return same
 
@@ -313,14 +327,16 @@ class Session:
         return self._vouch_to(self._cell, status.epoch, status.doubt)
 
     def _vouch_to(self, cell: int, epoch: int, doubt: int) -> int:
-        vouch, renew = self._voucher.sending(cell, epoch, doubt, bool(self.shown) or self._proving)
+        names_all_shown = bool(self.shown) or (self._proving and self._place.sure)
+        vouch, renew = self._voucher.sending(cell, epoch, doubt, names_all_shown)
         if renew:
             self.ticket = self._next_ticket()
         return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
+        moved = self._place.cell != self._cell
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
-        self._place.served_on, self._doubt_there, self._proving = self._clock.date(), None, False
+        self._place.served_on, self._doubt_there = self._clock.date(), None
         self._place.room = admit.room if isinstance(admit, NamingAdmit) and admit.room else self._place.room
         if by_primary:
             self._answer_by = None
@@ -330,8 +346,11 @@ class Session:
             self.id = self._place.session = admit.session
             if isinstance(admit, NamingAdmit):
                 self.erasures, self.cached = admit.erasures, admit.cached
+            self._place.erasures = self.erasures
             self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, self._clock.time())
             self._listener.admitted()
+        if moved and self._place.length:
+            self._places.store(self._place)
 
     def _take(self, ack: Ack, by_primary: bool) -> None:
         """An ack is saved whoever sent it, so its tokens count. Only the primary's order does."""
@@ -356,6 +375,9 @@ class Session:
                 "the first reply's cell does not answer, and this one gives another; ask with a new seed"
             )
             return
+        if new and not self._place.length:  # in case the app is killed in mid-reply
+            self._place.sure = False
+            self._note_shown()
         if ack.finish:
             self.draft.count(new)
             self._complete(ack)
@@ -376,8 +398,8 @@ class Session:
         if self.id is not None and self._asks > 0:
             self._ask()  # the admission of another ask has overtaken this, as from the last primary
             return
-        if self._prove(refusal.reason):
-            self._ask()
+        if self._proving and refusal.reason == IN_DOUBT:
+            self._give_up_proof()
             return
         retry_s = max(refusal.retry_ms / 1000, LEAST_RETRY_S)
         self._cancel_retry()
@@ -386,16 +408,15 @@ class Session:
         self._listener.refused(refusal.reason, retry_s)
 
     def _wait(self, wait: Wait) -> None:
-        if wait.reason == LONG_SILENT and self.id is None and self._place.sure and self._place.length:
+        if wait.reason == LONG_SILENT and self.id is None and self._place.length:
             self._start_over(expired=False)
             self._ask()
         elif isinstance(wait, Doubted) and wait.term != self._doubt_there:
             self._doubt_there = wait.term
-            self._prove(wait.reason)
             self._ask()
         elif self._proving and wait.reason == IN_DOUBT:
             self._give_up_proof()
-        elif self._prove(wait.reason) or self._answer_by is None:
+        elif self._answer_by is None:
             self._ask()
         else:
             self._links.flowing, self._repeats = True, 0

@@ -20,6 +20,7 @@ STAMP_MS = 65_536  # stamps are milliseconds modulo this
 HANDED = 2**30  # the least ticket that a handover makes
 NOWHERE = 65_535  # a position beyond every reply
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
+Hash = Annotated[int, Meta(ge=0, lt=2**32)]
 StopString = Annotated[str, Meta(min_length=1, max_length=limits.MAX_STOP_CHARS)]
 Credential = Annotated[str, Meta(min_length=1, max_length=limits.MAX_CREDENTIAL_CHARS)]
 SessionId = Annotated[bytes, Meta(min_length=SESSION_ID_BYTES, max_length=SESSION_ID_BYTES)]
@@ -221,7 +222,7 @@ class Resume(Moving, tag=2):
     position: Count
     waited_ms: Count = 0  # since the last new token, so that a new primary serves the longest wait first
     from_cell: Count | None = None  # the cell that last served the session, if the rider has moved
-    text_hash: Annotated[int, Meta(ge=0, lt=2**32)] | None = None  # the running hash of the tokens that the phone has
+    text_hash: Hash | None = None  # the running hash of the tokens that the phone has
 
     def owed(self, cell: int) -> bool:
         """Whether its phone has been told that the session is saved. It was sent to that cell."""

@@ -2,6 +2,7 @@ import { startDrafter } from "../drafters/published.js";
 import { PhoneError } from "../error.js";
 import { demand, isAddress } from "../limits.js";
 import { Phone } from "../phone.js";
+import { isSessionId } from "../places.js";
 import { isCount } from "../wire.js";
 import { Blocks } from "./blocks.js";
 import { ChatReply } from "./reply.js";
@@ -9,7 +10,6 @@ import { requestOf } from "./requests.js";
 import { Station } from "./station.js";
 import { ModelText } from "./text.js";
 
-const SESSION_BYTES = 12;
 // Enough for the weakest phone's handshake.
 const LOCATE_MS = 10_000;
 const TEXT = "text.json";
@@ -33,18 +33,20 @@ export async function connect({
   knownServers = [],
   drafter,
   patienceMs = 30_000,
+  storage,
   WebSocket = globalThis.WebSocket,
   ...rest
 }) {
   const [unknown] = Object.keys(rest);
-  demand(!unknown, `${unknown} is not one of url, station, token, knownServers, drafter, patienceMs and WebSocket`);
+  const known = "url, station, token, knownServers, drafter, patienceMs, storage and WebSocket";
+  demand(!unknown, `${unknown} is not one of ${known}`);
   demand(isCount(patienceMs), "patienceMs must be a whole number");
   demand(Array.isArray(knownServers) && knownServers.every(isAddress), "knownServers must be what a client gave");
   WebSocket ??= (await import("ws")).default; // Node.js has its own from release 22
   const options = { url, station: name, token, patienceMs, WebSocket };
   const station = await Station.find(options, { servers: knownServers });
   const text = await textAt(station, patienceMs);
-  return new Client(options, station, text, startDrafter(drafter, station, text));
+  return new Client(options, station, text, startDrafter(drafter, station, text), storage);
 }
 
 /** One rider's phone, which takes messages and gives text. It has one reply at a time. */
@@ -63,7 +65,7 @@ class Client {
   #moves = 0;
   #lastMade = 0;
 
-  constructor(options, station, text, drafter) {
+  constructor(options, station, text, drafter, storage) {
     const { servers, cell, tokenizer } = station;
     const { token: credential, WebSocket } = options;
     const decode = (tokens) => this.#text.decode(tokens);
@@ -72,7 +74,7 @@ class Client {
     this.#station = this.#modelAt = station;
     this.#use(station, text);
     this.#drafter = drafter;
-    this.#phone = new Phone({ servers, cell, tokenizer, credential, drafter, decode, locate, WebSocket });
+    this.#phone = new Phone({ servers, cell, tokenizer, credential, drafter, decode, locate, storage, WebSocket });
   }
 
   get station() {
@@ -117,7 +119,7 @@ class Client {
   resume(saved, { signal } = {}) {
     const { tokens, session, cell } = saved ?? {};
     const { wording, spelling, ...request } = saved?.request ?? {};
-    const placed = session === undefined || (areCounts(session) && session.length === SESSION_BYTES && isCount(cell));
+    const placed = session === undefined || (isSessionId(session) && isCount(cell));
     const worded = wording === undefined || areCounts([wording?.template, wording?.name]);
     demand(
       /^\d+$/.test(request.seed) && areCounts(tokens) && placed && worded && (!spelling || isSpelling(spelling)),

@@ -1,4 +1,14 @@
-import type { Credential, Drafter, Finish, Phone, Progress, Sampling, Tool, WebSocketClass } from "../index.js";
+import type {
+  Credential,
+  Drafter,
+  Finish,
+  Phone,
+  PlaceStorage,
+  Progress,
+  Sampling,
+  Tool,
+  WebSocketClass,
+} from "../index.js";
 
 export { PhoneError } from "../index.js";
 export type { Notice, Tool } from "../index.js";
@@ -81,6 +91,8 @@ export interface ConnectOptions {
   drafter?: "ngrams" | "model" | SmallModel | (Drafter & { prepare?(text: string): unknown; close?(): void }) | null;
   /** How long to try to reach the station. 30,000 by default. */
   patienceMs?: number;
+  /** Where a later run finds its replies' cells. By default `localStorage`, or a folder in Node.js. Null for nowhere. */
+  storage?: PlaceStorage | null;
   WebSocket?: WebSocketClass;
 }
 

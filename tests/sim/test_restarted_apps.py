@@ -1,0 +1,81 @@
+"""An app that restarts and asks again gets the text that it showed. Engines waver, so any other text shows."""
+
+import pytest
+from client.scripted import Storage
+from msgspec.structs import replace
+from sim.test_forgotten_epoch import set_dates
+from sim.test_moves_between_cells import fleet
+from sim.test_scripted_histories import SESSION, History
+from sim.test_trails import backup, restore, visit
+from simulated import LONG
+
+from draftcell.client.phone import NoDrafter, Phone
+from draftcell.client.session import Listener
+from draftcell.lab.scenario.spec import draw_phones
+from draftcell.lab.sim.radio import Handset
+from draftcell.settings import cell_urls
+
+NO_MEMORY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy-left-by-a-move.md")
+
+
+@pytest.fixture(params=[True, pytest.param(False, marks=NO_MEMORY)], ids=["with its disk", "with nothing kept"])
+def storage(request):
+    return Storage() if request.param else None
+
+
+class App(Listener):
+    """One run of it."""
+
+    def __init__(self, sim, cell, storage):
+        self.sim = sim
+        handset = Handset(replace(draw_phones(sim.scenario)[0], phone="probe", channel=1.0), sim.stations[cell])
+        self.phone = Phone(sim.world, handset, NoDrafter(), cell_urls(sim.fleet, cell), cell, "probe", storage=storage)
+
+    def read(self, for_s=1):
+        """All that it is shown before its rider puts it away."""
+        session = self.phone.ask(LONG, self)
+        self.sim.run_for(for_s)
+        self.phone.cancel()
+        self.sim.run_for(0.3)
+        if not session.shown:
+            pytest.fail("it was shown nothing")
+        return session.shown
+
+    def read_and_exit(self, for_s=1):
+        shown = self.read(for_s)
+        self.phone.close()
+        return shown
+
+
+def test_at_a_cell_that_the_reply_never_visited(storage):
+    sim = fleet()
+    shown = App(sim, 0, storage).read_and_exit()
+    assert App(sim, 2, storage).read_and_exit()[: len(shown)] == shown
+
+
+def test_at_a_cell_that_took_a_short_copy_in_a_move_that_restored_disks_forgot(storage):
+    sim = fleet()
+    app = App(sim, 0, storage)
+    early, old = app.read(), backup(sim, 0)
+    visit(sim, 4, early, from_cell=0)  # she hears nothing of it, and turns back
+    restore(sim, 0, old)
+    shown = app.read_and_exit(3)
+    assert App(sim, 4, storage).read_and_exit(3)[: len(shown)] == shown
+
+
+def test_when_wrong_dates_favour_a_forgotten_copy_of_another_text(storage):
+    history = History(servers=3)
+    sim, records = history.sim, dict(history.sim.store.values)
+    set_dates(sim, True)
+    history.recover()
+    history.ask(2)
+    history.stop(*sim.machines)
+    sim.store.restore(records)
+    set_dates(sim, False)
+    history.recover(without="s2", folders={"s0": {}, "s1": {}})
+    shown = App(sim, 0, storage).read_and_exit(2)
+    if shown[: len(history.text)] == history.text[: len(shown)]:
+        pytest.fail("the two texts agree")
+    sim.watch.excuse(SESSION)  # it knows one length for each session, and both texts were shown
+    history.recover()
+    assert App(sim, 0, storage).read_and_exit(4)[: len(shown)] == shown
