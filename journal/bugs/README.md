@@ -13,7 +13,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
-| [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | partly fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | partly fixed | the check of the promises, and a tester of the known limits |
@@ -58,6 +57,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |
 | [`upgrade` can give wrong advice](upgrade-gives-wrong-advice.md) | fixed | a tester of the operator's tools |
 | [An old edition took new servers for removed ones](old-edition-gave-up-new-servers.md) | fixed | a tester of the operator's tools |
+| [A client keeps its chat template when its cell gives another model](running-client-keeps-its-template.md) | fixed | a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester |
 | [With an engine that wavers, a forgotten copy can replace shown text](wavering-engine-under-wrong-dates.md) | fixed | the model of saved state, and `chaos` |
 | [A move that restored disks forgot left two copies that passed for whole](forgotten-move-forked-a-reply.md) | fixed | the model of three cells, and a tester of the core |
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | fixed | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |

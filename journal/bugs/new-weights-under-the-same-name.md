@@ -26,4 +26,6 @@ A round trip for a gateway's first request at each station, and five bytes in ea
 
 ## What the first fix missed
 
-Its tester found the new weights' text under the old folder's path. A gateway now loads the model afresh when the engine changes. One that had no request before the change still shows the old path.
+Its tester found the new weights' text under the old folder's path. A gateway now loads the model afresh when the engine changes. One that had no request before the change still showed the old path, since it took the first model that a cell named for its own.
+It now reads the fleet file before it does that, so a first request between the edit and `switch-model` shows the new path, as at a gateway that starts then. Dropping that guess altogether was weighed. But a gateway with no fleet file would then lose the name in `--model`, and would need its first token to be good to load any model.
+`test_new_weights_are_named_afresh_although_phones_are_shown_the_same_name` has both gateways.

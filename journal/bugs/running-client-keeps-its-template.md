@@ -1,6 +1,6 @@
 # A client keeps its chat template when its cell gives another model
 
-State: partly fixed
+State: fixed, for clients from 0.6.0 on
 
 Found by: a reading of [the fix for pilots](pilot-got-the-usual-template.md), and then by its tester, at 893e1479
 
@@ -47,18 +47,15 @@ Up to 12 bytes in each ask. The first request after a change waits for a round t
 
 A plug-in's argument may hold a key, so it is not in the name's checksum. If only that changes, a gateway goes on showing the old one in `model`.
 
-## Why no fix is possible
+## The guess at dates is gone
 
-**Two templates that differ only in what looks like a date,** such as `1/3` and `1/4`, look alike unless the plug-in sets `template_sum`. Take a plug-in that notes the day on which it is loaded, and a server and a phone that started a day apart.
-Then take two editions with those two days written in. All four write the same chats at every date that they could be shown, so writing the samples under a fixed clock would not help. The first pair must be served, and the second refused. That is an expected failure.
+Two templates that differed only in what looked like a date, such as `1000` and `2000`, or `1/3` and `1/4`, had one sum. Three rounds of narrowing the guess each refused an honest date or passed a real change.
+No guess can be right: a plug-in that notes the day on which it was loaded writes just what two editions with those days written in would.
+
+So the sum now covers all that the template writes, and one that gives the date must set `template_sum`. Without that, a phone that started on another day than its server is refused with `other_model`, which is loud, where the old mistake was silent.
+A template with nothing like a date keeps its sum from 0.6.0. Any other changes it, unless it sets its own.
 
 **A client of 0.5.0** sends a finished prompt and no wording. One that wrote it with an old template sends the same bytes as an app that wants just that prompt, which must be answered.
-
-## Left to try
-
-A review found that the checksum left out far more than dates, such as `1000 words` and `2-3 sentences`. Counts of up to five digits, ranges and decimals now count, unless they could be a year, a day or a time.
-The first try also counted `9.1.`, `1-9` and `1430`, and its tester found that this denied clients which started later than their servers. So `1000` and `2000`, or `2-3` and `3-4`, still look alike.
-It could still leave out only what matches a day near today. And the four templates above do differ if the clock is fixed before the plug-in is *loaded*. The argument stands for clients of 0.5.0.
 
 ## The tests
 

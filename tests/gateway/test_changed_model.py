@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from types import SimpleNamespace
 
 import aiohttp
 import openai
@@ -14,12 +15,14 @@ from model_tools import need_models, save_tiny_model
 from ops.test_outgoing_model import NEW, apply
 from real_fleet import real_fleet, until
 
+from draftcell.cli import connection
 from draftcell.client import Client, DeniedError, OtherModelError, Request
 from draftcell.gateway.stations import Model, Stations
+from draftcell.models.names import wording_of
 from draftcell.models.standin.words import Words
 from draftcell.protocol.phone import OTHER_MODEL, Ask, Hello, OtherModel, session_id
 from draftcell.protocol.wording import Wording
-from draftcell.settings import ModelSettings, PilotSettings
+from draftcell.settings import CellSettings, Fleet, ModelSettings, PilotSettings, ServerSettings, save_fleet
 
 ANY = CHAT | {"model": "any"}
 
@@ -51,11 +54,14 @@ async def test_a_seeded_request_is_one_session_for_each_model():
 
 
 @in_loop
-async def test_a_name_that_was_given_by_hand_is_only_the_first_models():
-    async def load(other):
-        return Model("newer", Words(), None, other.wording)
+async def test_a_name_that_was_given_by_hand_is_only_the_first_models(monkeypatch):
+    async def find_model(other, *_):
+        return SimpleNamespace(model="newer", context_tokens=None)
 
-    stations = Stations({}, 0, models={0: Model("by hand", Words(), None, Wording(1))}, load=load)
+    (text := Words()).template_sum = 1
+    monkeypatch.setattr(connection, "load_text", lambda name: text)
+    monkeypatch.setattr(connection, "find_model", find_model)
+    stations = connection.Phones(connection.Connection(server=["ws://127.0.0.1:1"], model="by hand")).stations
     async with serving(stations=stations) as (cell, sdk):
         for name, label in (3, "by hand"), (2, "newer"), (3, "by hand"):
             cell.answer = Giving(cell, Wording(1, name))
@@ -63,12 +69,16 @@ async def test_a_name_that_was_given_by_hand_is_only_the_first_models():
 
 
 def followed(text):
+    old = Model("old", Words(), 100, Wording(2, 2, 100))
+
     async def load(other):
+        if other.wording == old.wording:
+            return old
         if text is None:
             raise DeniedError("it is a plug-in")
         return Model("new", text, other.wording.context_tokens, other.wording)
 
-    return Stations({}, 0, models={0: Model("old", Words(), 100, Wording(2, 2, 100))}, load=load)
+    return Stations({}, 0, models={0: old}, load=load)
 
 
 @in_loop
@@ -148,9 +158,21 @@ def test_a_repeat_that_comes_first_after_new_weights_of_the_same_name_gets_their
             assert text_at(fresh) == repeated != old
 
 
+@pytest.mark.parametrize("idle", [False, True], ids=["after a request", "idle until then"])
 @in_loop
-async def test_new_weights_are_named_afresh_although_phones_are_shown_the_same_name():
-    async with serving(stations=followed(Words())) as (cell, sdk):
-        for engine, label in (1, "old"), (2, "new"):
-            cell.answer = Giving(cell, Wording(2, 2, 100, engine))
-            assert (await sdk.chat.completions.create(**ANY)).model == label
+async def test_new_weights_are_named_afresh_although_phones_are_shown_the_same_name(tmp_path, monkeypatch, idle):
+    def file_names(folder):
+        servers = tuple(ServerSettings(name=name, host=f"127.0.0.{at}") for at, name in enumerate("abc", 1))
+        model = ModelSettings(name=str(tmp_path / folder / "model"))
+        save_fleet(file, Fleet(servers=servers, cells=(CellSettings(id=0, home="a"),), model=model))
+        return model
+
+    file = tmp_path / "fleet.toml"
+    monkeypatch.setattr(connection, "load_text", lambda name: Words())
+    monkeypatch.setattr(connection, "for_many_users", lambda name, text: Words())
+    file_names("v1")
+    async with serving(stations=connection.Phones(connection.Connection(fleet=file)).stations) as (cell, sdk):
+        for folder, engine in [("v1", 1), ("v2", 2)][idle:]:
+            model = file_names(folder)
+            cell.answer = Giving(cell, wording_of(model.name, Words(), model.context_tokens, engine))
+            assert (await sdk.chat.completions.create(**ANY)).model == model.name

@@ -144,11 +144,18 @@ class Phones:
         return model
 
     async def _given_model(self, other: OtherModelError) -> Model:
-        """The model that a cell has begun to give. Only a fleet file has its whole name, or may name a plug-in."""
-        if (filed := await asyncio.to_thread(self._filed_model, other.wording)) is not None:
-            return filed
-        found = await find_model(other, self._credential(0), self._tls, self._options.patience_s)
+        """The model that a cell has named. Only a fleet file has its whole name, or may name a plug-in.
+
+        So the file is read again even if the model looks like the last, which may have had another folder.
+        """
         last = self.stations.model
+        described = self._may_be(last.wording, other.wording)
+        named_by_hand = described and self._options.model
+        if not named_by_hand and (filed := await asyncio.to_thread(self._filed_model, other.wording)) is not None:
+            return filed
+        if described:
+            return last._replace(wording=other.wording)
+        found = await find_model(other, self._credential(0), self._tls, self._options.patience_s)
         try:
             text = last.text if 0 != last.wording.template == other.wording.template else await found.text()
         except UserError as error:
@@ -160,12 +167,20 @@ class Phones:
         name = last.name if last.wording.name == other.wording.name else found.model
         return Model(name, text, found.context_tokens, other.wording)
 
+    def _may_be(self, ours: Wording, given: Wording) -> bool:
+        """A model that is known only by its template is taken for the first that a cell names."""
+        if ours.name:
+            return ours.fits(given)
+        return given.template == ours.template and not any(each.name for each in self.stations.known)
+
     def _filed_model(self, wording: Wording) -> Model | None:
         with contextlib.suppress(UserError):  # the file or the model may not be on this machine
             fleet = load_fleet(self._fleet_file) if self._fleet_file else None
             for model in filter(None, (fleet.model, fleet.pilot.model if fleet.pilot else None) if fleet else ()):
                 if wording_of(model.name, None).fits(wording):
-                    text = for_many_users(model.name, None)
+                    last = self.stations.model
+                    text = last.text if last.name == model.name and last.wording.fits(wording) else None
+                    text = text or for_many_users(model.name, None)
                     if wording_of(model.name, text, wording.context_tokens) == wording.of_any_engine():
                         most = None if model.name == STAND_IN else wording.context_tokens
                         return Model(model.name, text, most, wording)

@@ -56,8 +56,6 @@ class Stations:
         wording, cell = other.wording, self.cell
         self.known.setdefault(self.model.wording, self.model)
         self._told.add(wording)
-        if self._reads_as_ours(wording):
-            self.known.setdefault(wording, self.model._replace(wording=wording))
         if wording not in self.known:
             if self.load is None:
                 raise other
@@ -70,10 +68,3 @@ class Stations:
                 raise
         self.models[cell], self.unreadable = self.known[wording], None
         return self.known[wording]
-
-    def _reads_as_ours(self, wording: Wording) -> bool:
-        """A model that is known only by its template is taken for the first that a cell names."""
-        ours = self.model.wording
-        if ours.name:
-            return ours.fits(wording)
-        return wording.template == ours.template and not any(each.name for each in self.known)
