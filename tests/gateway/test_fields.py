@@ -55,10 +55,10 @@ async def test_a_field_that_asks_for_another_reply_is_refused_by_name(fields):
 @in_loop
 async def test_defaults_labels_and_nulls_change_nothing():
     usual = {"n": 1, "logprobs": False, "top_k": -1, "repetition_penalty": 1.0, "user": "ada", "stop": None, "x": None}
-    async with serving() as (cell, sdk):
-        for fields in ({}, usual):
+    for fields in ({}, usual):
+        async with serving() as (cell, sdk):
             await sdk.chat.completions.create(**CHAT, seed=1, extra_body=fields)
-        assert asked(cell) == [wire.Request("user: Next train?\nassistant:", 1, 256)] * 2
+            assert asked(cell) == [wire.Request("user: Next train?\nassistant:", 1, 256)]
 
 
 @in_loop
