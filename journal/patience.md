@@ -23,6 +23,15 @@ prefill each token once. The gateway gave up at 15 s and left, and its caller tr
 It is sent when any waiting text has gained tokens, on any verifier. Counting only the phone's own text would fail the second of two long prompts, which only waits its turn.
 After `Admit` an empty ack is just an order, and does not count.
 
+## A refusal's time
+
+A full cell refuses at once, with a time that it spreads over up to 12 s. Both clients already kept to that time, even through a failover. Two things undid it further up:
+
+- The library slept until its patience ended, and then gave the app the refusal's whole time again. It now gives up at once if the time comes after its patience.
+- The gateway rounded the time up to whole seconds, so refused callers came back in bunches. It now also sends `Retry-After-Ms`, which OpenAI's SDKs prefer.
+
+Neither was measured. Not counting empty acks as progress was weighed too, since in a surge they kept riders waiting for two minutes. But a long prompt on a slow model would then fail again, so it is the server that must send fewer.
+
 ## A hidden tab
 
 Chromium runs a hidden tab's timer once a minute after it has repeated five times. The client had one such timer, and each server had a wait after its link closed.

@@ -5,7 +5,7 @@ import pytest
 from client.scripted import SERVERS, World
 from simulated import Probe, events, scenario, target
 
-from draftcell.client import Request, UnavailableError
+from draftcell.client import RefusedError, Request, UnavailableError
 from draftcell.client.api import Reply
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.lab.scenario.spec import draw_phones
@@ -64,6 +64,18 @@ def test_a_prefill_is_waited_for_while_it_advances():
         world.receive(SERVERS[0], ack(0, []))
     world.check_sent([{"type": "Ask"}])
     assert gives_up_after_s(world, reply) == pytest.approx(PATIENCE_S, abs=1)
+
+
+def test_a_refusal_whose_time_comes_after_its_patience_is_raised_at_once_with_that_time():
+    world = World()
+    reply = Reply(world.clock, world.phone, None, Request("Hi", 1, 100), PATIENCE_S, 1000)
+    world.receive(SERVERS[0], SERVING)
+    for wait_ms in 0, 9000:
+        world.wait(wait_ms)
+        assert reply._error is None
+        world.check_sent([{"type": "Ask"}])
+        world.receive(SERVERS[0], {"type": "Refuse", "ticket": 1, "retry_ms": 8750, "reason": "the cell is full"})
+    assert isinstance(reply._error, RefusedError) and reply._error.retry_s == 8.75
 
 
 def test_the_time_that_a_long_ask_may_take_to_go_up_does_not_count():

@@ -159,6 +159,7 @@ async def test_a_full_cell_is_429_and_a_dead_one_503(stream):
         with pytest.raises(openai.InternalServerError) as dead:
             await sdk.chat.completions.create(**CHAT, stream=stream)
         assert full.value.response.headers["Retry-After"] == "3"
+        assert full.value.response.headers["Retry-After-Ms"] == "2500"
         assert (dead.value.status_code, dead.value.response.headers["Retry-After"]) == (503, "2")
 
 

@@ -184,9 +184,11 @@ class Reply(Listener):
         self._news.set()
 
     def refused(self, reason: str, retry_s: float) -> None:
+        """If it would give up before the cell's time, it does so now, while the app can still keep to that time."""
         self._refusal = RefusedError(reason, retry_s)
         self._refused_s += retry_s
-        if self._session.id is None and self._refused_s > self._seat_within_s:
+        too_late = self._refused_s > self._seat_within_s or not self._patience.outlasts(retry_s)
+        if self._session.id is None and too_late:
             self.cancel(self._refusal)
 
     def held(self, reason: str) -> None:

@@ -30,6 +30,9 @@ class Patience:
         """The whole wait begins again, from the end of this step."""
         self._renewed = True
 
+    def outlasts(self, seconds: float) -> bool:
+        return seconds < (self._seconds if self._renewed else self.left_s)
+
     def cancel(self) -> None:
         self._timer.cancel()
 

@@ -5,11 +5,12 @@ import re
 from collections.abc import Mapping
 from http import HTTPStatus
 
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
 from draftcell.protocol.requests import TOO_LONG
 
+RETRY_AFTER_MS = "Retry-After-Ms"
 RETRY_UNAVAILABLE_S = 2.0
 
 
@@ -32,7 +33,11 @@ class ApiError(Exception):
         return self
 
     def response(self) -> web.Response:
-        headers = {} if self.retry_s is None else {"Retry-After": str(max(1, math.ceil(self.retry_s)))}
+        """A cell spreads its retry times. Whole seconds would bunch them again, so OpenAI's SDKs get milliseconds."""
+        headers: dict[str, str] = {}
+        if self.retry_s is not None:
+            headers[hdrs.RETRY_AFTER] = str(max(1, math.ceil(self.retry_s)))
+            headers[RETRY_AFTER_MS] = str(math.ceil(1000 * self.retry_s))
         return web.json_response(self.body, status=self.status, headers=headers)
 
 
