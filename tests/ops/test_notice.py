@@ -2,13 +2,20 @@
 
 import asyncio
 import json
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import aiohttp
+import msgspec
 import pytest
 from real_fleet import real_fleet
 
+from draftcell.admin.client import RefusedError
+from draftcell.cli import notice as command
 from draftcell.client import Request
+from draftcell.errors import UserError
 from draftcell.lab.check.target import target_reply
+from draftcell.models.notices import Notice
 from draftcell.settings import CellSettings, ModelSettings
 
 pytestmark = pytest.mark.cluster
@@ -64,3 +71,35 @@ def test_the_command_reaches_every_cell_of_a_hub_and_its_notice_outlasts_a_power
         file.write_text("\n")
         assert "the old notice stays" in fleet.run("notice", "harrow", "--file", file).stderr
         assert fleet.run("notice", "watford", "x").returncode == 2
+
+
+def test_one_command_publishes_at_many_stations_or_all(tmp_path):
+    def notices():
+        return [json.loads(asyncio.run(call(fleet, "a", "GET", cell=cell.id))[1])["text"] for cell in cells]
+
+    cells = tuple(CellSettings(id=cell, home=home, station=f"stop-{home}") for cell, home in enumerate("abc"))
+    with real_fleet(tmp_path, cells=cells) as fleet:
+        assert fleet.run("notice", "all", "Strike", "--timeout-s", 60).returncode == 0
+        assert fleet.run("notice", "stop-a, 2", "Flood", "--timeout-s", 60).returncode == 0
+        mistyped = fleet.run("notice", "stop-b,stop-x", "Fire")
+        assert mistyped.returncode == 2 and "stop-x: no station" in mistyped.stderr
+        assert notices() == ["Flood", "Strike", "Flood"]
+
+
+def test_a_stations_own_name_is_never_taken_for_a_list():
+    fleet = SimpleNamespace(cells=[CellSettings(id=at, home="a", station=name) for at, name in enumerate(["all", "x"])])
+    assert (command.chosen_cells(fleet, "all"), command.chosen_cells(fleet, "x,all,1")) == ([0], [1, 0])
+
+
+def test_a_cell_that_refuses_a_notice_keeps_it_from_no_other(monkeypatch, capsys):
+    async def call_board(admin, fleet, cell, body):
+        if cell == 0:
+            raise RefusedError("a: it is too long")
+        await asyncio.sleep(0)
+        return msgspec.json.encode(Notice("1", "Strike"))
+
+    monkeypatch.setattr(command, "call_board", call_board)
+    monkeypatch.setattr(command, "AdminClient", nullcontext)
+    with pytest.raises(UserError, match="cell 0: a: it is too long"):
+        asyncio.run(command._call(None, [0, 1], b"{}", 0))
+    assert "cell 1: version 1" in capsys.readouterr().out

@@ -19,6 +19,7 @@ from draftcell.settings import Fleet
 from draftcell.textfile import read_text
 
 RETRY_S = 0.3
+EVERY_STATION = "all"
 
 
 def notice(
@@ -32,17 +33,18 @@ def notice(
     fleet: FleetPath = LOCAL_FLEET,
     timeout_s: Seconds = 15.0,
 ) -> None:
-    """Publish a station's notice and tools in place of the last, or show those that it has.
+    """Publish a notice and tools at some stations or all, in place of the last, or show those that they have.
 
-    Exits with 0 once the notice is saved and phones are being told, and with 1 if some cell was not served in time.
+    Exits with 0 once the notice is saved and phones are being told, with 1 if some cell was not served in time, and
+    with 2 if one refused it. The other cells still take it.
 
-    Examples: `draftcell notice harrow "No trains to Watford until 18:00."`, or
+    Examples: `draftcell notice harrow,watford "No trains until 18:00."`, `draftcell notice all --clear`, or
     `draftcell notice harrow --file notices.txt --tools tools.json --fleet fleet.toml`
 
     Parameters
     ----------
     station
-        A station's name, for all of its cells, or one cell's number.
+        A station's name, for all of its cells, or one cell's number. Or several with commas between, or `all`.
     text
         The notice.
     file
@@ -55,9 +57,7 @@ def notice(
         How long to wait for a cell that is not being served.
     """
     settings = current_fleet(fleet)
-    cells = [cell.id for cell in settings.cells if cell.station_name == station]
-    if not (cells := cells or [cell.id for cell in settings.cells if str(cell.id) == station]):
-        raise UserError(f"{station}: no station has that name, and no cell that number; `draftcell status` lists them")
+    cells = chosen_cells(settings, station)
     if (text is not None) + bool(file) + clear > 1 or (clear and tools):
         raise UserError("give only one of TEXT, --file and --clear, and no --tools with --clear")
     body = None
@@ -69,6 +69,24 @@ def notice(
     sys.exit(asyncio.run(_call(settings, cells, body, time.monotonic() + timeout_s)))
 
 
+def chosen_cells(fleet: Fleet, stations: str) -> list[int]:
+    """A station's own name comes first, even if it is `all` or has a comma. One unknown name stops the whole list."""
+
+    def cells_of(name: str) -> list[int]:
+        named = [cell.id for cell in fleet.cells if cell.station_name == name]
+        return named or [cell.id for cell in fleet.cells if str(cell.id) == name]
+
+    if cells := cells_of(stations):
+        return cells
+    if stations == EVERY_STATION:
+        return [cell.id for cell in fleet.cells]
+    for name in map(str.strip, stations.split(",")):
+        if not (found := cells_of(name)):
+            raise UserError(f"{name}: no station has that name, and no cell that number; `draftcell status` lists them")
+        cells += found
+    return list(dict.fromkeys(cells))
+
+
 def _tools(path: Path) -> list[dict[str, Any]]:
     try:
         return msgspec.json.decode(read_text(path), type=list[dict[str, Any]])
@@ -77,13 +95,16 @@ def _tools(path: Path) -> list[dict[str, Any]]:
 
 
 async def _call(fleet: Fleet, cells: list[int], body: bytes | None, deadline: float) -> int:
+    refusals: dict[int, RefusedError] = {}
+
     async def call(cell: int) -> bool:
         while True:
             try:
                 found = msgspec.json.decode(await call_board(admin, fleet, cell, body), type=Notice)
                 break
-            except RefusedError:
-                raise
+            except RefusedError as error:  # as by a pilot's model, which is no reason to keep it from the others
+                refusals[cell] = error
+                return False
             except AdminError as error:
                 if time.monotonic() > deadline:
                     print(f"cell {cell}: {error}", file=sys.stderr)
@@ -95,4 +116,7 @@ async def _call(fleet: Fleet, cells: list[int], body: bytes | None, deadline: fl
         return True
 
     async with AdminClient(fleet) as admin:
-        return int(not all(await asyncio.gather(*map(call, cells))))
+        done = await asyncio.gather(*map(call, cells))
+    if refusals:
+        raise UserError("\n".join(f"cell {cell}: {error}" for cell, error in sorted(refusals.items())))
+    return int(not all(done))
