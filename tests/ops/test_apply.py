@@ -280,3 +280,19 @@ def test_the_servers_of_a_new_fleet_wait_for_its_first_edition(tmp_path):
         until(lambda: "nobody has run `draftcell apply`" in fleet.log("new-a"))
         assert "a new fleet of 2 servers and 1 cells" in fleet.run("apply", file=file).stdout
         until(lambda: fleet.cell("a").get("serving"))
+
+
+def test_a_first_apply_waits_for_the_servers_that_were_waiting_for_it(tmp_path):
+    with real_fleet(tmp_path, "ab") as fleet:
+        file = desk(fleet)
+        for name in "ab":
+            fleet.kill(name)
+            shutil.rmtree(tmp_path / name)
+        for store in tmp_path.glob("records.sqlite*"):
+            store.unlink()
+        keep_only_credentials(fleet.file)
+        for name in "ab":
+            fleet.start(name)
+        until(lambda: all("waiting for the fleet's settings" in fleet.log(name) for name in "ab"))
+        done = fleet.run("apply", file=file)
+        assert (done.returncode, done.stderr) == (0, "") and all(has(fleet, name, file) for name in "ab")

@@ -26,6 +26,8 @@ from draftcell.settings import Fleet, ServerSettings, check_addresses
 
 UNKNOWN = "unknown"  # stands for the settings of a fleet that has run, if nothing that answers has them
 NO_NAMES = {"revoked": ()}
+START_WITHIN_S = 15.0  # for the next new server to answer. Each looks in the record store every 3 s at most.
+ASK_EVERY_S = 0.5
 
 Answers = Mapping[str, ServerStatus | AdminError]
 
@@ -41,6 +43,7 @@ def apply(
 
     A refused edit changes nothing. Exits with 3 if only servers that do not answer are left, each of which takes the
     settings when it returns, and with 1 if another server has not taken them. It is safe to run again.
+    New servers are given 15 s to start, and again each time that one does.
     The file gets a line `edition = ...`, by which the next run knows what it is an edit of.
     While the record store is down, only `revoked` can be changed.
 
@@ -115,7 +118,27 @@ async def apply_file(
         taken = {name for name, status in answering(answers).items() if status.edition == edition.id}
         if only_names and (behind := [servers[name] for name in alive(answers) if name not in taken]):
             answers = {**answers, **await _give(fleet, behind, edition)}  # they may not reach the store
+        listed = _servers(*(file.fleet(each) for each in known if each.settings))
+        joining = [each for each in fleet.servers if each.name not in listed and each.name not in without]
+        answers = await _await_starts(fleet, joining, answers)
     return _report(fleet, edition, answers, without)
+
+
+async def _await_starts(fleet: Fleet, joining: list[ServerSettings], answers: Answers) -> Answers:
+    """A server opens no port until an edition lists it, so a new one that was silent is given time to start."""
+    loop, latest_answers = asyncio.get_running_loop(), dict(answers)
+    give_up_at = loop.time() + START_WITHIN_S
+    silent = [each for each in joining if isinstance(answers[each.name], AbsentError)]
+    if silent:
+        print(f"waiting for {some([each.name for each in silent])} to start", flush=True)
+    async with AdminClient(fleet) as admin:
+        while silent and loop.time() < give_up_at:
+            await asyncio.sleep(ASK_EVERY_S)
+            latest_answers |= await admin.statuses(silent)
+            if started := answering({each.name: latest_answers[each.name] for each in silent}):
+                silent = [each for each in silent if each.name not in started]
+                give_up_at = loop.time() + START_WITHIN_S
+    return latest_answers
 
 
 async def _give(fleet: Fleet, servers: list[ServerSettings], edition: Edition) -> Answers:
@@ -183,7 +206,11 @@ def _edit(
         raise UserError(f"{file.path}: nothing was applied: {'; '.join(dict.fromkeys(refusals))}")
     if not last:
         print(f"a new fleet of {len(new.servers)} servers and {len(new.cells)} cells")
-    return next_edition(file.shared, [Edition({}, file.base), *last])
+    edition = next_edition(file.shared, [Edition({}, file.base), *last])
+    for cell, station in edition.stations.items():
+        if not any(before.stations.get(cell) == station for before in last):
+            print(f"cell {cell} keeps the name of its station, {station}. To rename it, give it a `station`")
+    return edition
 
 
 async def _check_sites(store: Store, new: Fleet, old: list[Fleet], answers: Answers, emptied: Collection[str]) -> None:

@@ -33,6 +33,7 @@ class Edition(Struct, frozen=True):
     overdue_at: dict[str, int] = {}
     same_as: tuple[str, ...] = ()  # those of its past since which the settings have not changed
     removed: tuple[str, ...] = ()  # the servers that it or an earlier edit took out of the fleet
+    stations: dict[int, str] = {}  # by cell: a name that it keeps, though the settings no longer give it
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)
@@ -45,7 +46,8 @@ def next_edition(settings: dict[str, Any], earlier: Sequence[Edition], overdue: 
     overdue_at |= dict.fromkeys(overdue, number)
     same = (name for each in earlier if each.settings == settings for name in (*each.same_as, each.id) if name)
     identity = f"{number}-{secrets.token_hex(4)}"
-    return Edition(settings, identity, past, by_whom(), overdue_at, tuple(same), removed_by(settings, earlier))
+    removed, stations = removed_by(settings, earlier), kept_stations(settings, earlier)
+    return Edition(settings, identity, past, by_whom(), overdue_at, tuple(same), removed, stations)
 
 
 def removed_by(settings: dict[str, Any], earlier: Iterable[Edition]) -> tuple[str, ...]:
@@ -59,6 +61,19 @@ def removed_by(settings: dict[str, Any], earlier: Iterable[Edition]) -> tuple[st
 
 def server_names(settings: dict[str, Any]) -> set[str]:
     return {server["name"] for server in settings.get("servers", ())}
+
+
+def kept_stations(settings: dict[str, Any], earlier: Sequence[Edition]) -> dict[int, str]:
+    """The cells that name no station, and had another name than their home's. Each keeps that name.
+
+    Apps find a cell by it. Were it to follow a new home, the cell would be given riders of that home's own station.
+    """
+    names: dict[int, str] = {}
+    for edition in earlier:
+        names |= {cell["id"]: cell.get("station", cell["home"]) for cell in edition.settings.get("cells", ())}
+        names |= edition.stations
+    unnamed = [cell for cell in settings.get("cells", ()) if "station" not in cell and cell["id"] in names]
+    return {cell["id"]: names[cell["id"]] for cell in unnamed if names[cell["id"]] != cell["home"]}
 
 
 def by_whom() -> str:
@@ -89,7 +104,10 @@ class FleetFile:
         return replace(fleet, removed=(*fleet.removed, *edition.removed)) if edition.removed else fleet
 
     def document(self, edition: Edition) -> dict[str, Any]:
-        return ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
+        document = ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
+        if kept := {cell: {"station": name} for cell, name in edition.stations.items()}:
+            document["cells"] = [cell | kept.get(cell["id"], {}) for cell in document["cells"]]
+        return document
 
     def note_base(self, edition: str) -> str:
         """Change that one line, and leave the operator's comments and line ends. Returns any reason why not."""

@@ -6,7 +6,7 @@ Only `apply` can be told that a deletion is meant, so no edit of that file may m
 from contextlib import suppress
 from typing import Any
 
-from draftcell.editions.edition import Edition, FleetFile, removed_by
+from draftcell.editions.edition import Edition, FleetFile, kept_stations, removed_by
 from draftcell.editions.edits import losses, sparing
 from draftcell.errors import UserError
 from draftcell.settings import check_addresses
@@ -33,7 +33,7 @@ def for_start(file: FleetFile, last: Edition | None) -> tuple[Edition, str]:
 
 
 def _after(last: Edition, settings: dict[str, Any]) -> Edition:
-    return Edition(settings, removed=removed_by(settings, [last]))
+    return Edition(settings, removed=removed_by(settings, [last]), stations=kept_stations(settings, [last]))
 
 
 def _lost(file: FleetFile, last: Edition) -> list[str]:
