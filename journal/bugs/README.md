@@ -194,6 +194,10 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [The gateway gave a pilot's model the usual model's chat template](pilot-got-the-usual-template.md) | fixed | a tester of the clients |
 | [A request in the gateway's queue put an erased chat back on every disk](queued-request-brought-back-erased-text.md) | fixed | a tester of the clients |
 | [`recover --without` gave up a running server that refused the operator's token](refusing-server-was-given-up.md) | fixed | a tester of the operator's tools |
+| [A cell that was given another home took riders of that home's station](moved-cell-lost-its-stations-name.md) | fixed | a tester of the apps |
+| [A fleet's first `apply` exited with 3, though every server was waiting for it](first-apply-looked-like-a-failure.md) | fixed | a tester of the apps |
+| [etcd's `--host-whitelist` was reported as a proxy](etcd-host-list-called-a-proxy.md) | fixed | a tester of the apps |
+| [etcd's history could grow unnoticed where only root may compact it](etcd-history-grew-unnoticed.md) | fixed | a reading of etcd's source |
 | [Before the first `apply`, a reload or a start deleted sessions unasked](reload-deletes-unasked.md) | fixed | a tester of the operator's tools |
 | [`reload` exited with 0 although a withdrawn key still worked](reload-hides-a-failed-fetch.md) | fixed | a tester of access |
 | [Taking a station out of the file kept every restarted server from starting](removed-station-stopped-every-start.md) | fixed | a tester of [the guard on deleting edits](reload-deletes-unasked.md) |

@@ -9,6 +9,8 @@ from storage.test_records import closing_store, store
 from draftcell.ports import ErasureWrite
 from draftcell.protocol.peer import encode
 from draftcell.records import etcd as etcd_store
+from draftcell.records.identity import CheckedStore
+from draftcell.server import store_growth
 from draftcell.sessions import lines
 from draftcell.sessions.table import Table
 
@@ -32,6 +34,26 @@ async def test_old_values_do_not_pile_up_in_etcd(tmp_path, monkeypatch, kind):
             await etcd.call("kv/put", {"key": "AA=="})  # the figure follows a commit or two behind
         stored = await client.read_erasures([0])
         assert await client.read(0) == old if kind == "records" else stored == (bytes(20), old)
+
+
+@pytest.mark.cluster
+@in_loop
+async def test_a_server_says_so_while_nobody_compacts_etcd(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_store, "MOST_REVISIONS", 10)
+    monkeypatch.setattr(store_growth, "LOOK_EVERY_S", 0.05)
+    async with store("etcd", tmp_path) as (_, etcd), closing_store(etcd.settings) as client, asyncio.timeout(60):
+        assert await client.growth() == ""
+        for _ in range(20):
+            revision = (await etcd.call("kv/put", {"key": "AA=="}))["header"]["revision"]
+        growth = store_growth.StoreGrowth(CheckedStore(client))
+        watching = asyncio.create_task(growth.watch())
+        while not (concerns := list(growth.concerns())):
+            await asyncio.sleep(0.05)
+        assert "--auto-compaction-retention" in concerns[0].text
+        await etcd.call("kv/compaction", {"revision": revision})
+        while list(growth.concerns()):
+            await asyncio.sleep(0.05)
+        watching.cancel()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="what-only-grows.md")

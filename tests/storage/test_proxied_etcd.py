@@ -65,3 +65,11 @@ async def test_a_tcp_proxy_is_taken(tmp_path):
 @pytest.mark.parametrize("statuses", [(), (400,), (502, 417), (502, 502, 502), (400, 417)])
 def test_a_proxy_whose_etcd_is_down_or_wants_a_login_does_not_pass(statuses):
     assert judged("".join(f"HTTP/1.1 {status} No\r\n\r\nuser name is empty" for status in statuses))
+
+
+@in_loop
+async def test_an_etcd_that_does_not_know_its_host_name_is_not_called_a_proxy(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_HOST_WHITELIST", "127.0.0.1")
+    async with store("etcd", tmp_path) as (connect, etcd):
+        with pytest.raises(FailedError, match="Add the name to its --host-whitelist"):
+            await connect(etcd=(f"http://localhost:{port_of(etcd)}",)).look(0)

@@ -41,6 +41,7 @@ NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
 NAMES |= {EDITION: "settings", RESTART: "restart", SOUGHT: "sought"}
 # etcd keeps every old value until it is told not to, and takes no writes past 2 GiB. An erasure leaves about 4 kB.
 REVISIONS_KEPT, COMPACT_EVERY = 50_000, 500
+MOST_REVISIONS = 200_000  # with more, nobody is compacting them in time
 AGE_COUNTED_S = 30 * 86_400
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
@@ -182,6 +183,14 @@ class EtcdStore(Store):
     async def _lease(self, call: str, erasure: bytes, **more: int) -> Lease:
         number = int.from_bytes(blake2b(self._prefix.encode() + erasure, digest_size=8).digest()) >> 1
         return await self._member.lease(call, {"ID": str(number), **more})
+
+    async def growth(self) -> str:
+        reply, _ = await self._call({"success": self._reads(LINEAGE)}, None)
+        old = int(reply.header.revision) - MOST_REVISIONS
+        if old <= 0 or not await self._member.has_revision(self._key(LINEAGE), old):
+            return ""
+        flags = f"--auto-compaction-mode revision --auto-compaction-retention {REVISIONS_KEPT}"
+        return f"etcd keeps over {MOST_REVISIONS:,} old revisions, and takes no writes once full. Run it with {flags}"
 
     async def probe(self, expected: Identity | None = None) -> None:
         never = self._equal(LINEAGE, "MOD", mod_revision="-1")

@@ -33,6 +33,7 @@ OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificat
 CAUSES = {
     "HTTP 404": "it has no JSON gateway there. Name etcd's client port (2379 by default), and not its peer port. "
     "If etcd 3.4 reads a config file, set enable-grpc-gateway: true in it",
+    "HTTP 421": "it answers 421 to this host name. Add the name to its --host-whitelist, or use one that is there",
     "user name is empty": "it has authentication on: set records.user and records.password_file",
     "authentication failed": "it does not accept records.user with the password in records.password_file",
     "authentication is not enabled": "it has authentication off: remove records.user",
@@ -162,8 +163,21 @@ class EtcdMember:
         except (*FAILURES, StoreError, msgspec.MsgspecError):
             return Lease()
 
+    async def has_revision(self, key: str, revision: int) -> bool:
+        """False if that was compacted, or if anything goes wrong. It follows a transaction, which has logged in."""
+        try:
+            await self._post(
+                "kv/range", {"key": key, "revision": str(revision), "count_only": True}, TRY_FOR_S, self._token
+            )
+        except (*FAILURES, StoreError):
+            return False
+        return True
+
     def compact(self, revision: int) -> None:
-        """Drop the values that were replaced before it. Nobody waits, and a later call makes up for one that fails."""
+        """Drop the values that were replaced before it. Nobody waits, and a later call makes up for one that fails.
+
+        Newer releases of etcd let only root do this. `EtcdStore.growth` shows whether anybody does.
+        """
 
         async def post() -> None:
             with suppress(*FAILURES, StoreError):

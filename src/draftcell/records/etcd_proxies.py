@@ -35,7 +35,7 @@ def judged(answers: str) -> str:
     statuses = STATUS.findall(answers)
     if statuses == ["400", "417"] and "invalid grpc-timeout" in answers:
         return ""
-    if statuses[:1] == ["404"] or "CommonName" in answers:  # etcd is set up wrongly, and refuses any call
+    if statuses[:1] in (["404"], ["421"]) or "CommonName" in answers:  # etcd is set up wrongly, and refuses any call
         return f"HTTP {statuses[0]} {answers}"
     return PROXIED if statuses[1:] else "the connection was closed early, by etcd or by an HTTP proxy"
 

@@ -98,6 +98,9 @@ class CheckedStore(Store):
     async def age_s(self, erasure: bytes) -> float:
         return await self._store.age_s(erasure)
 
+    async def growth(self) -> str:
+        return await self._store.growth()
+
     async def probe(self, expected: Identity | None = None) -> None:
         await self._read(self._store.probe, expected)
 

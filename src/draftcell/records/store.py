@@ -69,6 +69,10 @@ class Store(Protocol):
     async def age_s(self, erasure: bytes) -> float:
         """At least."""
 
+    async def growth(self) -> str:
+        """What to tell an operator, if old values are piling up in it."""
+        return ""
+
     async def probe(self, expected: Identity | None = None) -> None:
         """Try a swap that can never land, which a store that takes none refuses all the same."""
 

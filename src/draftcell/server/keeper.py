@@ -29,6 +29,7 @@ from draftcell.server.preflight import check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
 from draftcell.server.store_copy import StoreCopy
+from draftcell.server.store_growth import StoreGrowth
 from draftcell.settings import Fleet, ServerSettings, edition_number
 
 JOIN_EVERY_S = 2.0
@@ -97,6 +98,7 @@ class Keeper:
         """Call before the phones' port opens, and once the folder is known to be this fleet's."""
         self._config, self._later.deny, self._problem = config, deny, ""
         self._copy = StoreCopy(self._name, self._launch.data, store, self._file.own)
+        self._growth = StoreGrowth(store)
         self._current_at = config.launch.outgoing.edition if config.launch.outgoing else 0
         self._compare_model(config.fleet)
         self._attached.set()
@@ -109,7 +111,7 @@ class Keeper:
     def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> list[asyncio.Task[None]]:
         """Call once the start is over."""
         self._reload, self.running = reload, True
-        return [asyncio.create_task(self._follow()), asyncio.create_task(self._follow_drain())]
+        return [asyncio.create_task(each) for each in (self._follow(), self._follow_drain(), self._growth.watch())]
 
     async def _follow(self) -> None:
         idle = not self._outdated  # it holds nothing yet, and has no turn to await in a change of model
@@ -147,6 +149,7 @@ class Keeper:
             yield Concern("settings", "it is about to restart", leaving=True)
         if pending := self._pending or "model" * self._outdated:
             yield Concern("settings", f"its new {pending} waits for `draftcell restart`")
+        yield from self._growth.concerns()
 
     async def obey(self, order: Order, body: bytes = b"") -> str:
         """Returns the edition in force or a `Progress` as JSON, or what applies only later."""
