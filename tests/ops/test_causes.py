@@ -6,6 +6,7 @@ from simulated import running
 
 from draftcell.admin.client import AdminError
 from draftcell.admin.overview import overview
+from draftcell.cli.status import _show
 from draftcell.protocol.admin import Concern
 
 SERVERS = 10
@@ -59,3 +60,13 @@ def test_a_server_that_is_dead_at_the_founding_is_one_line():
     answers = {name: each.node.status() for name, each in sim.machines.items() if each.process.alive}
     (line,) = overview(sim.fleet, answers | {"s3": AdminError("down")}).causes
     assert line.startswith("no answer from s3: down | ") and "`draftcell recover --without s3`" in line
+
+
+def test_status_has_one_aligned_line_for_each_cell(sim, answers, capsys):
+    seen = overview(sim.fleet, answers)
+    seen.cells[3].phones, seen.cells[3].state = 1_234_567, "serving {away} [bold]" + " and far" * 60
+    _show(seen)
+    heading, *rows, _, _ = capsys.readouterr().out.splitlines()[-SERVERS - 3 :]
+    phones_end, state = heading.index("phones") + len("phones"), heading.index("state")
+    assert [row[:phones_end].split()[-1] for row in rows] == [f"{cell.phones:,}" for cell in seen.cells]
+    assert [row[state:] for row in rows] == [cell.state for cell in seen.cells]

@@ -5,16 +5,17 @@ import sys
 
 import msgspec
 from rich.console import Console
-from rich.table import Column, Table
+from rich.text import Text
 
 from draftcell.admin.client import AT_ONCE, STATUS_WITHIN_S, AdminClient
 from draftcell.admin.groups import lacks_copy
-from draftcell.admin.overview import Overview, overview
+from draftcell.admin.overview import CellView, Overview, overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
 from draftcell.editions.current import current_fleet
 from draftcell.settings import Fleet, edition_number
 
-PIPED_COLUMNS = 400  # so that a row stays on one line for grep
+FIGURES = ("epoch", "phones", "tokens/s", "median", "slowest 5%")
+COLUMNS = ("cell", "primary", "standbys", *FIGURES, "state")
 
 
 def status(
@@ -71,21 +72,38 @@ async def _look(fleet: Fleet, timeout_s: float | None) -> Overview:
 
 
 def _show(seen: Overview) -> None:
-    console = Console(markup=False, highlight=False, emoji=False, width=None if sys.stdout.isatty() else PIPED_COLUMNS)
+    console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
     if seen.causes:
-        console.print(*seen.causes, "", sep="\n", style="yellow", soft_wrap=True)
-    numbers = [Column(name, justify="right") for name in ("epoch", "phones", "tokens/s", "median", "slowest 5%")]
-    table = Table("cell", "primary", "standbys", *numbers, "state", box=None, pad_edge=False)
-    for cell in seen.cells:
-        rates = ("-" if r is None else f"{r:.1f}" for r in (cell.median_tokens_s, cell.slowest_5_percent_tokens_s))
-        figures = (str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", *rates)
-        style = "red" if not cell.serving else None if cell.state == "serving" else "yellow"
-        table.add_row(
-            str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, cell.state, style=style
-        )
+        console.print(*seen.causes, "", sep="\n", style="yellow")
+    heading, *rows = _aligned([COLUMNS, *map(_row, seen.cells)])
+    table = Text()
+    table.append(heading, "bold")
+    for row, cell in zip(rows, seen.cells, strict=True):
+        table.append(f"\n{row}", _colour(cell))
     console.print(table)
     served, up = sum(cell.serving for cell in seen.cells), sum(server.up for server in seen.servers)
     console.print(
         f"\n{served} of {len(seen.cells)} cells served, {up} of {len(seen.servers)} servers up, "
         f"{seen.phones:,} phones, {seen.goodput_tokens_s:,.0f} tokens/s"
     )
+
+
+def _row(cell: CellView) -> tuple[str, ...]:
+    rates = ("-" if each is None else f"{each:.1f}" for each in (cell.median_tokens_s, cell.slowest_5_percent_tokens_s))
+    figures = str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", *rates
+    return str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, cell.state
+
+
+def _colour(cell: CellView) -> str | None:
+    if not cell.serving:
+        return "red"
+    return None if cell.state == "serving" else "yellow"
+
+
+def _aligned(rows: list[tuple[str, ...]]) -> list[str]:
+    """One line for each row. Rich's own tables take over a second for a thousand."""
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    layout = "  ".join(
+        f"{{:{'>' if name in FIGURES else '<'}{width}}}" for name, width in zip(COLUMNS, widths, strict=True)
+    )
+    return [layout.format(*row).rstrip() for row in rows]

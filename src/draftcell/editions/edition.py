@@ -10,6 +10,7 @@ import secrets
 import socket
 import time
 import tomllib
+from collections import deque
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from draftcell.settings import Fleet, OwnSettings, edition_number, placed, place
 from draftcell.tomlfile import converted, read_toml
 
 OWN_KEYS = OwnSettings.__struct_fields__
+KEPT_FLEETS = 4
 
 
 class Edition(Struct, frozen=True):
@@ -92,6 +94,7 @@ class FleetFile:
     def __init__(self, path: Path) -> None:
         self.path, document = path, read_toml(path, dict)
         self._as_read = document
+        self._fleets: deque[tuple[Edition, Fleet]] = deque(maxlen=KEPT_FLEETS)
         self._own = {key: value for key, value in document.items() if key in OWN_KEYS}
         self.own = placed_own(converted(self._own, OwnSettings, path), path)
         self.shared = {key: value for key, value in document.items() if key not in (*OWN_KEYS, "edition")}
@@ -99,9 +102,16 @@ class FleetFile:
         self.applied = bool(self.base or not self.shared)  # so the record store may have something newer
 
     def fleet(self, edition: Edition) -> Fleet:
+        """The last few are kept, since a reload asks for each several times, and a large one takes 10 ms to check."""
+        for known, fleet in tuple(self._fleets):
+            if known == edition:
+                return fleet
         source = f"edition {edition.id}" if edition.id else self.path
         fleet = placed(converted(self.document(edition), Fleet, source), self.path)
-        return replace(fleet, removed=(*fleet.removed, *edition.removed)) if edition.removed else fleet
+        if edition.removed:
+            fleet = replace(fleet, removed=(*fleet.removed, *edition.removed))
+        self._fleets.append((edition, fleet))
+        return fleet
 
     def document(self, edition: Edition) -> dict[str, Any]:
         document = ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings

@@ -163,7 +163,7 @@ class Keeper:
             return ""
         if order == "restart":
             await check_program()
-            file = FleetFile(self._file.path)
+            file = await self._read_file()
             await check_start(self._config, file.fleet(self._to_run(file)))
             await self._restart_unless_needed()
             return ""
@@ -193,13 +193,19 @@ class Keeper:
         finally:
             self._going -= 1
 
+    async def _read_file(self) -> FleetFile:
+        """A large fleet takes tens of milliseconds to parse or check, so the thread that runs batches does neither."""
+        return await asyncio.to_thread(FleetFile, self._file.path)
+
     def _to_run(self, file: FleetFile) -> Edition:
         return self._edition if self._edition.id else own_file.for_reload(file, self._edition)
 
     async def _check(self, edition: Edition | None) -> str:
         if edition is None:
             raise UserError("this is no edition")
-        if (me := (fleet := FleetFile(self._file.path).fleet(edition)).server(self._name)) is None:
+        file = await self._read_file()
+        fleet = await asyncio.to_thread(file.fleet, edition)
+        if (me := fleet.server(self._name)) is None:
             return ""
         await check_start(self._config, fleet)
         self._config.security.read_again(fleet, me.host)
@@ -249,11 +255,12 @@ class Keeper:
         return False
 
     async def _read_again(self) -> str:
-        file = FleetFile(self._file.path)
+        file = await self._read_file()
         with suppress(UserError):  # it is a concern, and must not keep a new certificate out
             if (later := await self._look()) is not None:
                 return later
-        if file.shared not in ({}, self._file.shared, (edition := self._to_run(file)).settings):
+        edition = await asyncio.to_thread(self._to_run, file)
+        if file.shared not in ({}, self._file.shared, edition.settings):
             raise UserError(f"{file.path} was edited, but this fleet's settings now come from `draftcell apply`")
         return await self._take(file, edition)
 
@@ -276,14 +283,14 @@ class Keeper:
     async def _take_newer(self, edition: Edition) -> str:
         try:
             await self._later.enforce()
-            later, self._problem = await self._take(FleetFile(self._file.path), edition), ""
+            later, self._problem = await self._take(await self._read_file(), edition), ""
         except UserError as error:
             self._problem = f"it cannot take edition {edition.id}: {error}"
             raise
         return later
 
     async def _take(self, file: FleetFile, edition: Edition) -> str:
-        fleet = file.fleet(edition)
+        fleet = await asyncio.to_thread(file.fleet, edition)
         pending, me = needs_restart(self._config, fleet), fleet.server(self._name)
         if pending == "records" or (pending and not edition.id):
             raise UserError(f"{pending}: changing this needs a restart")

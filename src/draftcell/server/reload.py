@@ -1,5 +1,6 @@
 """Applying a changed fleet file, and changed secrets and certificates, to a running server."""
 
+import asyncio
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -38,7 +39,7 @@ class Reloader:
     async def reload(self, fleet: Fleet) -> str:
         """Returns what applies only later, if anything does."""
         node, before = self._node, self._node.resources.fleet
-        check_addresses(fleet)
+        await asyncio.to_thread(_prepare, fleet)
         newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
         self._check_rotation(newer)
         use_corpus = await self._corpus.prepare(fleet.corpus)
@@ -73,6 +74,13 @@ class Reloader:
             raise UserError("secret_file: list a new secret in other_secret_files first, and reload every server")
         if not new.accepts_tokens_of(old):
             raise UserError("other_secret_files: keep the old secret here until every server signs with the new one")
+
+
+def _prepare(fleet: Fleet) -> None:
+    """The work that grows with the fleet, for another thread than the one that runs batches."""
+    check_addresses(fleet)
+    for cell in fleet.cells:
+        fleet.candidates(cell)  # which the fleet keeps
 
 
 def needs_restart(config: Config, fleet: Fleet) -> str:
