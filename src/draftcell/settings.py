@@ -85,7 +85,7 @@ class PilotSettings(Table, frozen=True, kw_only=True):
     """Another model, which only some stations give."""
 
     stations: tuple[StationName, ...]
-    servers: tuple[Name, ...] = ()  # that run it; left out, each of those stations' homes and the server after it
+    servers: tuple[Name, ...] = ()  # that run it; left out, each station's first two candidates that can
     model: ModelSettings
 
 
@@ -466,7 +466,7 @@ def _check_verifiers(fleet: Fleet) -> None:
     for name in (name for name in fleet.pilot.servers if name not in verifiers):
         raise UserError(f"pilot.servers: no server named {name} has a verifier")
     if len({*fleet.pilot_servers()}) < 2:
-        raise UserError("pilot: its model needs two servers, or no reply could survive the loss of one")
+        raise UserError("pilot: its model needs two servers, or no reply could survive the loss of one. Name them")
 
 
 def cell_urls(fleet: Fleet, cell: int) -> list[str]:

@@ -114,7 +114,7 @@ class FleetFile:
         return fleet
 
     def document(self, edition: Edition) -> dict[str, Any]:
-        document = ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
+        document: dict[str, Any] = ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
         if kept := {cell: {"station": name} for cell, name in edition.stations.items()}:
             document["cells"] = [cell | kept.get(cell["id"], {}) for cell in document["cells"]]
         return document
