@@ -26,6 +26,9 @@ def pytest_collection_finish():
 
 
 @pytest.fixture(autouse=True)
-def own_device(monkeypatch, tmp_path_factory):
-    """Clients remember their replies on disk, and many tests' riders have the same names and questions."""
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp() / "state" / os.urandom(8).hex()))
+def own_device(tmp_path_factory):
+    """Clients remember their replies on disk, and many tests' riders have the same names and questions.
+
+    It does without `monkeypatch`, which a test that shares a warm-up may not have.
+    """
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.getbasetemp() / "state" / os.urandom(8).hex())
