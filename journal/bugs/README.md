@@ -163,6 +163,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Requests that a plug-in failed on leaked a hub's cache](failed-requests-leak-a-hubs-cache.md) | fixed | a tester of hubs |
 | [A start deleted a folder that had been copied over another](folder-copied-over-another.md) | fixed | a tester of the operator's tools |
 | [Restored disks expired the replies of the one server that knew a longer retention](forgotten-retention.md) | fixed | a tester of the known limits |
+| [Apps were told to repeat a call, or to make one that the model had rejected](apps-were-told-wrong-things.md) | fixed | a tester who wrote apps |
 | [A chat that had had a tool call was held to a grammar that nobody asked for](hidden-grammar.md) | fixed | a tester of the clients |
 | [On hubs, `erase` missed a server that its file lacked](hub-hid-its-edition-from-erase.md) | fixed | a tester of [the fix to `erase`](stray-etcd-member.md) |
 | [A hub refused every edit while the identity provider was down](hub-keeps-its-first-provider.md) | fixed | a tester of access |

@@ -23,6 +23,8 @@ Neither client adds that grammar, and `takes_grammars`, which served only it, is
 
 A small model that goes on calling when it may not gives an empty `content`, since text still ends at a marker. SmolLM2-360M did that in four chats of four, in the earlier trial. An app can give a grammar or a `response_format` of its own, as the example does.
 
+That cost proved too high. [A later fix](apps-were-told-wrong-things.md) forbids only a marker at a reply's start, which changes no reply that would have had any text.
+
 ## The test
 
-`test_a_chat_that_has_had_calls_gets_no_grammar_that_it_did_not_ask_for` in `tests/models/test_grammars.py`, which replaces the test of that grammar, and `tests/gateway/test_as_asked.py`.
+`test_a_chat_that_may_not_call_is_kept_only_from_beginning_with_a_marker` in `tests/models/test_grammars.py`, and `tests/gateway/test_as_asked.py`.

@@ -106,6 +106,24 @@ async def test_a_reply_that_fails_after_its_admission_is_not_asked_again_with_le
             await taking
 
 
+@pytest.mark.parametrize(
+    ("said", "printed", "warned"), [("<think>Hm.</think>\n\nYes.", "Yes.\n", False), ("<think>Hm.", "", True)]
+)
+@in_loop
+async def test_thinking_is_not_printed_as_the_answer(capsys, said, printed, warned):
+    class Thinker(Words):
+        thinks = True
+
+        def piece(self, token):
+            return bytes([token])
+
+    async with StubCell(list(said.encode())) as cell, Client(cell.urls, "ada") as client:
+        turn = Turn(client, Thinker(), Console(stderr=True), 1, 0.0)
+        await turn.take(Conversation(Thinker(), None, len(said)), "A")
+    out, err = capsys.readouterr()
+    assert (out, "while the model thought" in err) == (printed, warned)
+
+
 @pytest.mark.parametrize("reason", [UNREADABLE, BLAMED, CRASHES])
 @in_loop
 async def test_an_engine_that_fails_before_the_admission_costs_no_history(reason):

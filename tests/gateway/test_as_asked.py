@@ -15,7 +15,7 @@ from real_fleet import real_fleet, until
 
 from draftcell.cli import connection
 from draftcell.client import ChatMessage, Client, Notice, OtherModelError, Request, Tool, tool_grammar
-from draftcell.gateway.bodies import ChatBody, Shared
+from draftcell.gateway.bodies import ChatBody, Limits, Shared
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.standin.words import Words
 from draftcell.protocol.nesting import MAX_DEPTH
@@ -87,7 +87,7 @@ def test_a_fleet_file_gives_each_cell_its_own_model(tmp_path, monkeypatch):
 def test_a_notices_tools_are_not_offered_to_a_chat_that_asks_for_none(fields, offered):
     body = ChatBody.parse(json.dumps(CHAT | {"notice": True} | fields).encode())
     body.begin_with(Shared({}, Notice("1", "Delays.", (Tool("departures"),))))
-    assert ("departures" in body.request(Words(), 9).text) == offered
+    assert ("departures" in body.choices(Words(), Limits(9, 9))[0].request.text) == offered
 
 
 @pytest.mark.parametrize(("schema", "closed"), [({}, True), ({"properties": {}}, True), ({"type": "object"}, False)])

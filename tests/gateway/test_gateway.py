@@ -23,7 +23,7 @@ def text_of(tokens):
 
 
 @asynccontextmanager
-async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, origins=(), **options):
+async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, origins=(), max_tokens=256, **options):
     async with StubCell(reply) as cell:
         cell.requests = []  # whole, where the wire has only what the cell lacks
 
@@ -39,7 +39,7 @@ async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, 
             Pool(client, phones, queue, patience_s),
             Words(),
             "hash",
-            256,
+            max_tokens,
             Access([api_key] if api_key else [], origins),
             **options,
         )

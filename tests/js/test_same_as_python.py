@@ -10,10 +10,21 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from model_tools import SMOL, need_models, save_tiny_model
 
-from draftcell.client import CallReader, ChatMessage, Tool, chat_blocks, json_grammar, load_text, tool_grammar
+from draftcell.client import (
+    CallReader,
+    ChatMessage,
+    Decoding,
+    Tool,
+    chat_blocks,
+    json_grammar,
+    load_text,
+    tool_grammar,
+    write_chat,
+)
 from draftcell.errors import UserError
 from draftcell.models.published import published_files
 from draftcell.models.text import ReplyText, ToolCall
+from draftcell.models.thinking import TAGS, Thinking
 from draftcell.models.tools import MARKERS, call_text
 
 cases = settings(max_examples=200, derandomize=True)
@@ -23,6 +34,11 @@ TEMPLATES = {
         "{{ m.name }}:{{ m.content | trim }}{% for c in m.tool_calls or [] %}<tool_call>\n{{ c.function | tojson }}\n"
         "</tool_call>{% endfor %}{{ eos_token }}{% endfor %}"
     ),
+    "that may think": (
+        "{% for m in messages %}{{ m.role }}:{{ m.reasoning_content }}|{{ m.content }}</s>{% endfor %}assistant:"
+        "{% if enable_thinking is defined and not enable_thinking %}<think></think>{% endif %}"
+    ),
+    "that begins to think": "{% for m in messages %}{{ m.role }}:{{ m.content }}</s>{% endfor %}<think>\n",
     "that deletes": (
         "<s>{% for m in messages %}{% if m.role == 'system' %}{{ raise_exception('no system') }}{% endif %}"
         "{{ m.content if loop.last else m.content | replace('X', '') }}</s>{% endfor %}"
@@ -57,7 +73,7 @@ def outcome(function, *arguments, **options):
     try:
         return function(*arguments, **options)
     except UserError as error:
-        return "refused: " + re.sub(r"^schema: |^the chat template.*? messages: ", "", str(error))
+        return "refused: " + re.sub(r"^schema: |^the chat template.*? messages: |^tool_?[cC]hoice", "", str(error))
 
 
 def publish(js, text, folder):
@@ -90,6 +106,32 @@ def test_a_chat_gives_the_same_blocks(js, text, chat, tools):
         assert outcome(in_javascript, turns) == outcome(chat_blocks, text, turns, tools)
 
 
+@cases
+@given(st.lists(messages, min_size=1, max_size=3), tools_of(st.just({})), st.data())
+def test_a_chat_gives_the_same_request_however_it_may_think_and_call(js, text, turns, tools, data):
+    turns += data.draw(st.lists(st.just(ChatMessage("assistant", "", (ToolCall("f", '{"cut": "<'),), reasoning="Hm"))))
+    given = {
+        "toolChoice": data.draw(st.sampled_from(["auto", "none", "required"])),
+        "schema": data.draw(st.sampled_from([None, {"type": "object"}])),
+        "stop": data.draw(st.sampled_from([[], ["\n", "</s>"]])),
+        "thinking": data.draw(st.sampled_from([None, True, False])),
+    }
+
+    def in_python():
+        choice, schema, stop, thinking = given.values()
+        chat = write_chat(text, turns, tools, tool_choice=choice, schema=schema, stop=stop, thinking=thinking)
+        request = chat.request(1, 9)
+        return request.prefix, request.prompt, request.stop, (request.decoding or Decoding()).grammar
+
+    def in_javascript():
+        options = {key: value for key, value in given.items() if value is not None}
+        request = js("request", {"messages": plain(turns), "tools": plain(tools)} | options)
+        grammar = request.get("decoding", {}).get("grammar", "")
+        return tuple(request["prefix"]), request["prompt"], tuple(request["stop"]), grammar
+
+    assert outcome(in_javascript) == outcome(in_python)
+
+
 LITERALS = "1.0 1.50 -0 -0.0 1E3 1e16 1e-7 0.00001 1e999 12345678901234567891 9007199254740993.0 true"
 literals = st.sampled_from([*LITERALS.split(), '"1.0"', r'"\"2\": 1.0"']) | st.floats(-1e30, 1e30).map(repr)
 
@@ -119,17 +161,34 @@ def test_tokens_settle_the_same_text(js, text, data):
 @given(words, st.lists(calls, max_size=2), st.lists(joined("Hi", "\n", "<", "<t", min_size=1), max_size=2), st.data())
 def test_a_reply_gives_the_same_content_and_calls(js, lead, made, stop, data):
     text_may_lead, may_call = data.draw(st.sampled_from([(True, True), (True, False), (False, True)]))
-    whole = lead.replace(MARKERS[0], "") + "\n".join(map(call_text, made))
+    between, after = data.draw(joined("\n", " ", max_size=2)), data.draw(joined("\n", "Hi", "<tool_", max_size=3))
+    whole = lead.replace(MARKERS[0], "") + between.join(map(call_text, made)) + after
     said = whole[: data.draw(st.none() | st.integers(0, len(whole)))]
     stop = stop * may_call
     reading = {"textMayLead": text_may_lead, "mayCall": may_call, "stop": stop}
-    reader, content = CallReader(text_may_lead=text_may_lead, may_call=may_call, stop=stop), ""
+    reader, content = CallReader(text_may_lead=text_may_lead, may_call=may_call, stop=stop, thinking=Thinking.NONE), ""
     for finish in None, "end" if said == whole else "length":
         pieces = reader.flush(finish == "length") if finish else reader.feed(said)
         content += "".join(piece.text for piece in pieces if piece.call is None)
         read = js("read", said, finish, reading)
         assert (read["content"], read["calls"]) == (content, plain(reader.calls) * reader.whole)
         assert finish or (read["atRest"], read["stopped"]) == (reader.at_rest, reader.stopped)
+
+
+@settings(cases, max_examples=2000)
+@given(joined(*TAGS, "<th", "</th", "Hm", " ", "\n", call_text(ToolCall("f", "{}")), max_size=9), st.data())
+def test_a_reply_gives_the_same_thinking_however_it_is_cut(js, said, data):
+    thinking, has_tools = data.draw(st.sampled_from(Thinking)), data.draw(st.booleans())
+    stop = data.draw(st.sampled_from([[], ["\n"], ["<"], ["m "]]))
+    reading = {"textMayLead": True, "mayCall": False, "stop": stop, "thinking": thinking, "hasTools": has_tools}
+    reader = CallReader(may_call=False, stop=stop, thinking=thinking, has_tools=has_tools)
+    cut = data.draw(st.integers(0, len(said)))
+    reader.feed(said[:cut])
+    for finish in None, data.draw(st.sampled_from(["end", "length"])):
+        reader.flush(finish == "length") if finish else reader.feed(said[cut:])
+        read = js("read", said, finish, reading)
+        assert (read["reasoning"], read["content"]) == (reader.message.reasoning, reader.message.content)
+        assert read["atRest"] == reader.at_rest
 
 
 ATOMS = r"a é 一 . ^ $ | ( (?: (?= ) [ [^ ] - && * + ? {2} \ \s \S \a \b \v \. \- \x00 \x1f \u001f \u{1f} \p{L} \P{C}"
@@ -169,7 +228,9 @@ schemas = schemas_within(schemas_within(st.just({}))) | patterns.map(lambda patt
 def test_schemas_give_the_same_grammar_or_the_same_refusal(js, text, tools, schema, required, parallel):
     chat = {"messages": [{"role": "user", "content": ""}], "tools": plain(tools), "parallelCalls": parallel}
     if tools:
-        expected = outcome(tool_grammar, tools, required=required, parallel=parallel, answer=schema)
+        expected = outcome(
+            tool_grammar, tools, required=required, parallel=parallel, answer=schema, thinking=Thinking.NONE
+        )
         chat["toolChoice"] = "required" if required else "auto"
     else:
         expected = outcome(json_grammar, schema := schema or {})

@@ -9,9 +9,9 @@ import pytest
 from model_tools import Session
 from real_fleet import real_fleet
 
-from draftcell.client import Decoding, Request, RequestError, Tool, json_grammar, tool_grammar
+from draftcell.client import CallReader, Decoding, Request, RequestError, Tool, json_grammar, tool_grammar
 from draftcell.errors import UserError
-from draftcell.gateway.bodies import ChatBody
+from draftcell.gateway.bodies import ChatBody, Limits
 from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.models
@@ -156,10 +156,28 @@ def test_a_reply_that_may_call_cannot_begin_with_a_marker_that_would_leave_it_em
     assert not any(takes(grammar, text) for text in ("<tool_response>", "\n</tool_call>", f"<tool_response>{call}"))
 
 
-def test_a_chat_that_has_had_calls_gets_no_grammar_that_it_did_not_ask_for(tiny):
+@pytest.mark.parametrize("fields", [{}, {"tools": [{"type": "function", "function": {"name": "fares"}}]}])
+def test_a_chat_that_may_not_call_is_kept_only_from_beginning_with_a_marker(tiny, fields):
     call = {"id": "a", "function": {"name": "fares", "arguments": "{}"}}
     chat = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "a", "content": "2.80"}]
-    assert ChatBody.parse(json.dumps({"messages": chat}).encode()).request(tiny.text, 9).decoding is None
+    body = ChatBody.parse(json.dumps({"messages": chat, "tool_choice": "none"} | fields).encode())
+    ((request, *_),) = body.choices(tiny.text, Limits(9, 9))
+    grammar = request.decoding.grammar
+    assert all(takes(grammar, text) for text in ("", "<p>2.80</p>", "<time>9:00</time>", "<tools>", "So <tool_call>"))
+    assert not any(takes(grammar, text) for text in ("<tool_call>", "\n<tool_response>", "</tool_call>"))
+    assert "<tool_" not in request.text and "fares" in request.text and "2.80" in request.text
+
+
+@pytest.mark.parametrize("required", [False, True])
+def test_after_a_call_the_model_is_free_not_to_make_another_and_must_then_end(required):
+    grammar = tool_grammar([Tool("status")], required=required)
+    call = '<tool_call>\n{"name": "status", "arguments": {}}\n</tool_call>'
+    for after in ("", "\n", "\n\nThis call", " Done", "\n<tool_response>", f"\n{call}", f"\n\n{call}\nDone", call):
+        reader = CallReader(text_may_lead=not required)
+        reader.feed(call + after)
+        assert takes(grammar, call + after)
+        assert (reader.message.content, len(reader.message.calls)) == ("", 1 + (call in after))
+    assert not any(takes(grammar, call + after) for after in ("\n<tool_call>", f"Or {call}", "\nThis call" * 3))
 
 
 @pytest.mark.cluster

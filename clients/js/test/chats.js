@@ -97,7 +97,7 @@ test("bad input is refused by name, and the client can still chat", async (t) =>
     [{ max_tokens: 5 }, /^chat.max_tokens is not/],
     [{ messages: [{ role: "user", content: null }] }, /^messages\[0\].content must/],
     [{ messages: [{ role: "user", content: "🚂"[0] }] }, /well-formed/],
-    [{ messages: [{ role: "assistant", content: "", calls: [{ name: "f", arguments: "{" }] }] }, /arguments must/],
+    [{ messages: [{ role: "assistant", content: "", calls: [{ name: "f", arguments: {} }] }] }, /arguments must/],
     [{ tools: [{ type: "function" }] }, /^tools\[0\].type is not/],
     [{ tools: [...tools, ...tools] }, /name of their own/],
     [{ tools, toolChoice: { name: "g" } }, /^toolChoice asks/],

@@ -313,8 +313,7 @@ test("a cut that is kept from the last chat splits no character", () => {
 });
 
 /** Two models spell the same ids otherwise. The cell replies 0, 1 to a phone with one of the tokenizers that it `gives`. */
-function twoTokenizers(t, gives) {
-  const pieces = { 1: ["Next ", "train"], 2: ["Gib", "berish"] };
+function twoTokenizers(t, gives, { template = "Hi", pieces = { 1: ["Next ", "train"], 2: ["Gib", "berish"] } } = {}) {
   const wordingOf = (number) => ({ template: number, name: number });
   class WebSocket {
     constructor(url) {
@@ -326,7 +325,8 @@ function twoTokenizers(t, gives) {
       const { type, ticket, tokenizer, position = 0 } = decode(bytes);
       const [own, servers] = [Number(this.url.at(-1)), [this.url]];
       const found = { station: "a", cell: 0, servers, model: `${own}`, tokenizer: own, context_tokens: 0, better: [] };
-      if (type === "Find") say({ type: "Found", ...found, files: filesOf("Hi", pieces[own]), wording: wordingOf(own) });
+      if (type === "Find")
+        say({ type: "Found", ...found, files: filesOf(template, pieces[own]), wording: wordingOf(own) });
       if (type === "Hello") say({ type: "Status", epoch: 1, serving: true, servers, padding: 0 });
       this.tokenizer ??= tokenizer;
       if (!ticket) return;
@@ -353,6 +353,17 @@ async function savedAfterOneToken(client) {
   await reply.whole();
   return JSON.parse(saved);
 }
+
+test("thinking is no part of a reply's text, and meets no stop string, also once it is resumed", async (t) => {
+  const rider = twoTokenizers(t, [1], { template: "<think>", pieces: { 1: ["Hm. So.\n</th", "ink>\n\nYes. Go"] } });
+  const client = await rider("ws://s1");
+  const reply = client.chat({ messages: [{ role: "user", content: "Hi" }], stop: ["."] });
+  assert.deepEqual(await reply.whole(), { role: "assistant", content: "Yes", calls: [], reasoning: "Hm. So." });
+  assert.deepEqual([reply.finish, reply.saved.request.stop, reply.saved.request.maxTokens], ["stop", [], 8192]);
+  const resumed = (await rider("ws://s1")).resume(await savedAfterOneToken(client));
+  assert.deepEqual([resumed.reasoning, resumed.text], ["Hm. So.", ""]);
+  assert.equal((await resumed.whole()).content, "Yes. Go");
+});
 
 test("a client takes the tokenizer that its cell gives, if its server has another", async (t) => {
   const client = await twoTokenizers(t, [1])("ws://s2");

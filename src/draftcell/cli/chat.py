@@ -19,6 +19,7 @@ from draftcell.client import Client, ClientError, Finish, OtherModelError, Reque
 from draftcell.gateway.stations import Stations
 from draftcell.models.chats import escaped_reply
 from draftcell.models.text import ChatMessage, ReplyText, Text
+from draftcell.models.thinking import ThoughtReader, thinking_after
 from draftcell.protocol.requests import ENGINE_FAILED
 from draftcell.protocol.wording import Wording
 
@@ -178,6 +179,7 @@ class Turn:
         self._seed, self._temperature = seed, temperature
         self._stack = ExitStack()
         self._screen: ReplyScreen | None = None
+        self._thought: ThoughtReader | None = None
         self._began, self._first_s = time.monotonic(), 0.0
         self.tokens, self._accepted, self._finish = 0, 0, Finish.NOT_YET
         self._servers: list[str] = []
@@ -189,6 +191,8 @@ class Turn:
         self._client.leave()  # the loop is about to stop, and the seat would be held while the user reads
         if not had_room:
             self._notes.print("draftcell: the reply is cut short, as the question fills the model", soft_wrap=True)
+        elif self._thought is not None and self._thought.under_way:
+            self._notes.print("draftcell: the reply ended while the model thought; raise --max-tokens", soft_wrap=True)
         if self._notes.is_terminal:
             cut, servers = " (the limit)" if self._finish == Finish.LENGTH else "", " then ".join(self._servers)
             rate = f"{self.tokens / (time.monotonic() - self._began):.0f} a second, the first in {self._first_s:.2f} s"
@@ -197,6 +201,7 @@ class Turn:
 
     async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Said:
         client, settled, parts = self._client, ReplyText(self._text), []
+        thought = self._thought = self._thought or ThoughtReader(thinking_after(self._text, "".join(prefix) + prompt))
         seed = secrets.randbits(63) if self._seed is None else self._seed
         request = Request(prompt, seed, max_tokens, self._temperature, (), prefix)
         with client.ask(request, new=self._seed is None, wording=self._wording) as reply:
@@ -212,10 +217,10 @@ class Turn:
                     if update.final:
                         self._first_s = self._first_s or time.monotonic() - self._began
                         parts.append(settled.feed(update.final))
-                        screen.add(parts[-1])
+                        screen.add(thought.feed(parts[-1])[1])
                         if client.primary and [client.primary] != self._servers[-1:]:
                             self._servers.append(client.primary)
-                    screen.show(settled.preview(update.draft))
+                    screen.show(settled.preview(update.draft) if thought.over else "(thinking)")
             except RequestError as error:  # it was admitted, so a shorter history is no cure, and text may be showing
                 raise ClientError(str(error)) from error
         count, self._finish = len(reply.tokens), reply.finish
@@ -223,5 +228,5 @@ class Turn:
         self._accepted += reply.accepted
         if not (crowded := reply.finish == Finish.LENGTH and count < max_tokens):  # or it may end in half a character
             parts.append(settled.flush())
-            screen.add(parts[-1])
+            screen.add(thought.feed(parts[-1])[1] + thought.flush(cut_short=False)[1])
         return Said("".join(parts), count, crowded)

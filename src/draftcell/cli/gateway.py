@@ -91,7 +91,7 @@ def gateway(
     queue
         How many more may wait for a phone.
     max_tokens
-        The length limit for requests that set none. Default: 256, or 1,024 in the Responses API.
+        The length limit for requests that set none. Default: 1,024 for a chat's text, and 8,192 for JSON or thinking.
     drain_s
         How long replies under way are given to finish after SIGTERM.
     """

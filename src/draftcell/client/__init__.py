@@ -15,8 +15,10 @@ from draftcell.client.tls import phone_tls
 from draftcell.models.chats import chat_blocks
 from draftcell.models.load import load_drafter, load_text
 from draftcell.models.notices import Notice
+from draftcell.models.replies import CallReader
 from draftcell.models.text import ChatMessage, Tool, ToolCall
-from draftcell.models.tools import CallReader, json_grammar, tool_grammar
+from draftcell.models.tools import json_grammar, tool_grammar
+from draftcell.models.written import write_chat
 from draftcell.protocol.phone import Circle, Decoding, Finish, Request
 
 __all__ = [
@@ -47,4 +49,5 @@ __all__ = [
     "load_text",
     "phone_tls",
     "tool_grammar",
+    "write_chat",
 ]

@@ -31,6 +31,7 @@ from draftcell.client.tls import system_tls
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.notices import Notice
+from draftcell.models.replies import CallReader, Delta
 from draftcell.models.text import ReplyText, Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
@@ -143,6 +144,17 @@ class Reply(Listener):
             if piece := settled.feed(update.final):
                 yield piece
         if piece := settled.flush():
+            yield piece
+
+    async def pieces(self, reader: CallReader, model: Text | None = None) -> AsyncIterator[Delta]:
+        """A chat's thinking, text and calls as they grow. It gives up the seat at one of the reader's stop strings."""
+        async for text in self.text(model):
+            for piece in reader.feed(text):
+                yield piece
+            if reader.stopped:
+                self.cancel()
+                return
+        for piece in reader.flush(cut_short=self.finish == Finish.LENGTH):
             yield piece
 
     async def __aiter__(self) -> AsyncIterator[int]:

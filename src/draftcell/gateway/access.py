@@ -51,7 +51,7 @@ class Access:
         headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = origin
         headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = f"{hdrs.RETRY_AFTER}, {RETRY_AFTER_MS}"
         if is_preflight(http):
-            headers[hdrs.ACCESS_CONTROL_ALLOW_METHODS] = "GET, POST, PUT"
+            headers[hdrs.ACCESS_CONTROL_ALLOW_METHODS] = "GET, POST, PUT, DELETE"
             headers[hdrs.ACCESS_CONTROL_ALLOW_HEADERS] = http.headers.get(hdrs.ACCESS_CONTROL_REQUEST_HEADERS, "")
             headers[hdrs.ACCESS_CONTROL_MAX_AGE] = "600"
 

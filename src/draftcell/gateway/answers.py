@@ -1,4 +1,4 @@
-"""Reading a reply as text and calls, whichever API asked for it."""
+"""Reading replies as thinking, text and calls, whichever API asked for it."""
 
 import secrets
 import time
@@ -6,39 +6,74 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
-import msgspec
-
 from draftcell.client import Reply
 from draftcell.gateway.bodies import Body
 from draftcell.gateway.errors import ApiError
-from draftcell.models.text import Text
-from draftcell.models.tools import Delta
+from draftcell.gateway.events import event
+from draftcell.gateway.messages import is_json
+from draftcell.models.replies import Delta
+from draftcell.models.thinking import ThoughtCounter
+from draftcell.models.written import WrittenChat
 from draftcell.protocol.phone import Finish
+
+PADDED_TO_BYTES = 64
 
 Json = dict[str, object]
 
 
+class Reading:
+    """One reply, as its thinking, its text and its calls."""
+
+    def __init__(self, reply: Reply, chat: WrittenChat) -> None:
+        self.reply = reply
+        self.reader = chat.reader()
+        self._chat = chat
+        self._thought = ThoughtCounter(chat.text, chat.thinking)
+        self._id = secrets.token_hex(12)
+
+    def pieces(self) -> AsyncIterator[Delta]:
+        return self.reply.pieces(self.reader, self._chat.text)
+
+    def reasoning_tokens(self) -> int:
+        return self._thought.count(self.reply.tokens)
+
+    def call_id(self, number: int) -> str:
+        return f"call_{self._id}{number}"
+
+    def finish_reason(self) -> str:
+        if self.reader.stopped:
+            return "stop"
+        if self.reply.finish == Finish.LENGTH:
+            return "length"
+        # The model's own stop strings end any reply, even inside its thinking, a call or a JSON value.
+        if self.reply.finish == Finish.STOP_STRING and not (self.reader.at_rest or self._json_ended()):
+            return "length"
+        return "tool_calls" if self.reader.whole else "stop"
+
+    def _json_ended(self) -> bool:
+        """Whether a JSON value is whole, and its stop string only spelled the end token that followed it."""
+        whole = not self._chat.free and is_json(self.reader.message.content)
+        return whole and self.reply.tokens[-1] in self._chat.text.controls.values()
+
+
 @dataclass
 class Source:
-    """An admitted reply, with what is needed to read it."""
+    """An admitted request, with what is needed to answer it."""
 
-    reply: Reply
+    first: Reading
+    later: AsyncIterator[Reading]  # its other choices, each asked for once the last has been read
     body: Body
     model: str
     prompt_tokens: int
-    text: Text
     began: Callable[[], object]  # called at its first text
 
 
 class Answer(ABC):
-    """Reads one reply. Each API has a subclass that shapes it."""
+    """Reads one request's replies. Each API has a subclass that shapes them."""
 
     def __init__(self, source: Source) -> None:
         self._source = source
-        self._reply = source.reply
-        self._text: list[str] = []
-        self._calls = source.body.call_reader()
-        self._id = secrets.token_hex(12)
+        self._began = False
         self._created = int(time.time())
 
     @abstractmethod
@@ -54,35 +89,17 @@ class Answer(ABC):
     def keep(self) -> None:  # noqa: B027
         """It has ended or broken off. An API whose ids can be named later stores what the caller was given."""
 
-    async def _pieces(self) -> AsyncIterator[Delta]:
-        async for text in self._reply.text(self._source.text):
-            if not self._text:
+    async def _pieces(self, reading: Reading) -> AsyncIterator[Delta]:
+        async for piece in reading.pieces():
+            if not self._began:
+                self._began = True
                 self._source.began()
-            self._text.append(text)
-            for piece in [Delta(text)] if self._calls is None else self._calls.feed(text):
+            if self._source.body.include_reasoning or not piece.reasoning:
                 yield piece
-            if self._calls is not None and self._calls.stopped:
-                return
-        for piece in [] if self._calls is None else self._calls.flush(self._reply.finish == Finish.LENGTH):
-            yield piece
 
-    def _call_id(self, number: int) -> str:
-        return f"call_{self._id}{number}"
-
-    def _finish_reason(self) -> str:
-        calls, finish, structured = self._calls, self._reply.finish, self._source.body.structured()
-        if calls is not None and calls.stopped:
-            return "stop"
-        # The model's own stop strings end any reply, even inside a call or a JSON value.
-        cut = finish == Finish.STOP_STRING and structured and not ((calls and calls.at_rest) or self._ended())
-        if cut or finish == Finish.LENGTH:
-            return "length"
-        return "tool_calls" if calls is not None and calls.whole else "stop"
-
-    def _ended(self) -> bool:
-        """Whether a JSON value is whole, and its stop string only spelled the end token that followed it."""
-        try:
-            msgspec.json.decode("".join(self._text), type=msgspec.Raw)
-        except (msgspec.DecodeError, RecursionError):
-            return False
-        return self._reply.tokens[-1] in self._source.text.controls.values()
+    def _delta_event(self, data: Json, name: str = "") -> bytes:
+        """On request it is padded, so that its size on an encrypted link does not give away its text's."""
+        if not self._source.body.stream_options.include_obfuscation:
+            return event(data, name)
+        missing = -len(event(data, name)) % PADDED_TO_BYTES
+        return event(data | {"obfuscation": secrets.token_urlsafe(missing)[:missing]}, name)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import ssl
 import time
@@ -16,11 +17,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import Client, ClientError, OtherModelError, RequestError, UnavailableError
+from draftcell.client import Client, ClientError, OtherModelError, Reply, RequestError, UnavailableError
 from draftcell.errors import UserError
 from draftcell.gateway.access import Access, is_preflight
-from draftcell.gateway.answers import Answer, Source
-from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, CompletionBody, Move, Shared
+from draftcell.gateway.answers import Answer, Reading, Source
+from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, Choice, CompletionBody, Limits, Move, Shared
 from draftcell.gateway.completions import Completion
 from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
 from draftcell.gateway.events import stream
@@ -35,14 +36,17 @@ from draftcell.gateway.stations import NO_MODEL, Model, Stations
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text
 from draftcell.net.callers import callers
+from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
-from draftcell.protocol.requests import TOO_LONG, objection
+from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
 WRITINGS = 3  # of one request, since the cell's model may change again meanwhile
-COMPLETION_TOKENS = 256
-RESPONSE_TOKENS = 1024  # the Agents SDK sets no limit, and raises if a response reaches one
+# For text, if a request sets no limit. OpenAI then has none, but a cell keeps room in its cache for all that a reply
+# may become, so each such request would take the place of many. See journal/thinking.md.
+TEXT_TOKENS = 1024
+SHORT_TOKENS = 256  # for a plain prompt, and for a chat with a model such as the stand-in, which may never end
 NO_STAFF = "service_tier cannot be priority, since this gateway has neither --staff-phones nor --staff-token-file"
 
 Kind = type[ChatBody | CompletionBody | ResponseBody]
@@ -55,7 +59,7 @@ ROUTES: dict[str, Kind] = {
 
 class Asked(NamedTuple):
     body: Body
-    request: Request
+    choices: list[Choice]
     prompt_tokens: int
     shape: Callable[[Source], Answer]
     names: dict[str, str]  # what the caller's API calls the fields of `body`
@@ -107,6 +111,8 @@ class Gateway:
         app.on_response_prepare.append(self._access.add_headers)
         for route, kind in ROUTES.items():
             app.router.add_post(route, partial(self._complete, kind))
+        app.router.add_get("/v1/responses/{id}", self._retrieve)
+        app.router.add_delete("/v1/responses/{id}", self._delete)
         app.router.add_get("/metrics", self._metrics.page)
         app.router.add_get("/v1/shared", self._list_shared)
         app.router.add_get("/v1/models", self._models)
@@ -164,6 +170,18 @@ class Gateway:
 
     async def _list_shared(self, http: web.Request) -> web.Response:
         return web.json_response(msgspec.to_builtins(await self._pool.run("", _shared)))
+
+    def _conversation(self, http: web.Request) -> Conversation:
+        return Conversation(self._memory, self._access.circle(http, ""))
+
+    async def _retrieve(self, http: web.Request) -> web.Response:
+        if http.query.get("stream", "false") != "false":
+            raise bad_field("stream", "stream is not supported for a stored response; leave it out")
+        return web.json_response(body=await self._conversation(http).retrieve(http.match_info["id"]))
+
+    async def _delete(self, http: web.Request) -> web.Response:
+        self._conversation(http).delete(http.match_info["id"])
+        return web.json_response({"id": http.match_info["id"], "object": "response", "deleted": True})
 
     async def _models(self, http: web.Request) -> web.Response:
         await self._look_at_model()
@@ -281,7 +299,7 @@ class Gateway:
         while not isinstance(asked, Asked):
             asked = await loop.run_in_executor(reader, read, await asked())
         await asked.conversation.confirm(asked.conversation.phones)
-        pool, request = self._tiers[asked.body.tier], asked.request
+        pool, request = self._tiers[asked.body.tier], asked.choices[0].request
         return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
 
     def _read(
@@ -289,7 +307,7 @@ class Gateway:
     ) -> Asked | Callable[[], Awaitable[Shared | None]]:
         """It can take seconds, so it must not run on the loop. If it needs the cell, it says what to await first."""
         shape: Callable[[Source], Answer] = Completion
-        usual, names, conversation = COMPLETION_TOKENS, {}, Conversation(self._memory, self._access.circle(http, ""))
+        names, conversation = {}, self._conversation(http)
         try:
             body = kind.parse(data)
             _, text, most, _ = model = self._named(body.model, models)
@@ -299,40 +317,40 @@ class Gateway:
                 return partial(self._tiers[body.tier].run, "", partial(_shared, with_notice=body.notice))
             if isinstance(body, ResponseBody):
                 history, conversation.stored = body.history(conversation), bool(body.store)
-                shape, usual = partial(Response, body, history, conversation), RESPONSE_TOKENS
+                shape = partial(Response, body, history, conversation)
                 body, names = body.chat(history), CHAT_NAMES
             body.begin_with(shared or Shared())
-            request = body.request(text, self._max_tokens or usual)
             # A session's id covers this secret, so no request finds the reply that another model gave to it.
             secret = self._access.circle(http, repr((body.cache_salt, model.wording)))
-            request = replace(request, circle=Circle(secret, body.common_chars(text, request)))
-            if reason := objection(request):
-                raise from_objection(reason, body.grammar_field())
-            prompt_tokens = text.count(request.text)
+            choices = [
+                each._replace(request=replace(each.request, circle=Circle(secret, each.common_chars)))
+                for each in body.choices(text, self._limits(kind, model))
+            ]
+            counts = [text.count(each.request.text) for each in choices]
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error
         except ApiError as error:
             raise error.renamed(names) from None
         except SealedError:
             return partial(_unseal, conversation, shared)
-        if most is not None and prompt_tokens >= most:
-            raise from_objection(f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {most}")
-        request = replace(request, stop=()) if body.structured() else request
-        return Asked(body, request, prompt_tokens, shape, names, conversation, model, models[0])
+        if most is not None and max(counts) >= most:
+            raise from_objection(f"{TOO_LONG} {max(counts)} tokens, and prompt and reply must fit in {most}")
+        return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0])
+
+    def _limits(self, kind: Kind, model: Model) -> Limits:
+        if self._max_tokens is not None:
+            return Limits(self._max_tokens, self._max_tokens)
+        # The Agents SDK sets no limit, and raises if a response reaches one.
+        roomy = kind is ResponseBody or (kind is ChatBody and model.context_tokens is not None)
+        return Limits(TEXT_TOKENS if roomy else SHORT_TOKENS, MAX_REPLY_TOKENS)
 
     async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
-        body, request, prompt_tokens, shape, names, conversation, model, expected = asked
+        body, (first, *others), prompt_tokens, shape, _, conversation, model, expected = asked
         if body.notice:
             await client.notice(text=True)  # so that this phone need not upload it
-        if not request.prefix:
-            prefix, prompt = client.split(request.prompt, request.secret)
-            request = replace(request, prefix=prefix, prompt=prompt)
-        erasures = await conversation.confirm_for(client)
-        request = replace(request, circle=request.circle and replace(request.circle, erasures=erasures))
 
         def failure(cause: ClientError) -> bytes:
             call.outcome = (error := from_client(cause)).code
-            answer.keep()
             return answer.failure(error)
 
         async def events() -> AsyncIterator[bytes]:
@@ -340,24 +358,25 @@ class Gateway:
                 yield data
             call.outcome = OK
 
-        new, wording = body.draws_seed(), self._stations.wording_of(model) if self._stations else model.wording
-        if self._stations is not None:
-            self._fit(client, model)
-        with client.ask(request, new=new, seat_within_s=SEAT_WITHIN_S, wording=wording) as call.reply:
-            # The status is held back until here, so that a refusal is one that the caller's library retries.
-            try:
-                await call.reply.admission()
-            except OtherModelError:
-                raise
-            except RequestError as error:
-                if error.code == ERASED_SINCE:
-                    await conversation.confirm({client})
-                    return await self._ask(http, asked, call, client)
-                raise from_client(error, body.grammar_field()).renamed(names) from None
+        async def later() -> AsyncIterator[Reading]:
+            """A phone has one seat, so the choices run in turn. Part of the answer is made, so they wait for room."""
+            for choice in others:
+                call.replies.append(await self._admitted(asked, choice.request, client, math.inf))
+                yield Reading(call.replies[-1], choice.chat)
+
+        # The status is held back until here, so that a refusal is one that the caller's library retries.
+        try:
+            reply = await self._admitted(asked, first.request, client, SEAT_WITHIN_S)
+        except OtherModelError:
+            raise
+        except RequestError as error:
+            raise from_client(error, body.grammar_field()).renamed(asked.names) from None
+        call.replies.append(reply)
+        try:
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
-            await conversation.admitted(client, call.reply.erasures)
-            answer = shape(Source(call.reply, body, model.name, prompt_tokens, model.text, call.began))
+            await conversation.admitted(client, reply.erasures)
+            answer = shape(Source(Reading(reply, first.chat), later(), body, model.name, prompt_tokens, call.began))
             try:
                 if body.stream:
                     return await stream(http, events(), failure)
@@ -365,6 +384,36 @@ class Gateway:
                 return response
             finally:
                 answer.keep()
+        finally:
+            call.replies[-1].cancel()
+
+    async def _admitted(self, asked: Asked, request: Request, client: Client, seat_within_s: float) -> Reply:
+        """The reply to one choice, once it has a seat. A limit that the caller did not set shrinks to fit the cache."""
+        body, model = asked.body, asked.model
+        if not request.prefix:
+            prefix, prompt = client.split(request.prompt, request.secret)
+            request = replace(request, prefix=prefix, prompt=prompt)
+        while True:
+            erasures = await asked.conversation.confirm_for(client)
+            request = replace(request, circle=request.circle and replace(request.circle, erasures=erasures))
+            wording = self._stations.wording_of(model) if self._stations else model.wording
+            if self._stations is not None:
+                self._fit(client, model)
+            with contextlib.ExitStack() as unless_admitted:
+                reply = client.ask(request, new=body.draws_seed(), seat_within_s=seat_within_s, wording=wording)
+                unless_admitted.enter_context(reply)
+                try:
+                    await reply.admission()
+                except RequestError as error:
+                    if error.code == ERASED_SINCE:
+                        await asked.conversation.confirm({client})
+                    elif str(error) == OVER_CACHE and body.max_tokens is None and request.max_tokens > SHORT_TOKENS:
+                        request = replace(request, max_tokens=request.max_tokens // 2)
+                    else:
+                        raise
+                else:
+                    unless_admitted.pop_all()
+                    return reply
 
 
 async def _unseal(conversation: Conversation, shared: Shared | None) -> Shared | None:

@@ -1,37 +1,46 @@
 """The bodies of the gateway's requests, and their translation into a phone's request."""
 
+import dataclasses
 import re
 import secrets
 from itertools import takewhile
-from typing import Annotated, Any, Literal, Self
+from typing import Annotated, Any, Literal, NamedTuple, Self
 
 import msgspec
 from msgspec import Meta, Struct, field
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
-from draftcell.gateway.errors import bad_field
+from draftcell.gateway.errors import bad_field, from_objection
 from draftcell.gateway.fields import acted_on
 from draftcell.gateway.messages import (
+    AllowedTools,
     Function,
     FunctionTool,
     Message,
+    NamedTool,
     ResponseFormat,
     Strict,
     conversation,
     without_blanks,
 )
-from draftcell.models.chats import chat_blocks, opening_chars
+from draftcell.models.chats import opening_chars
 from draftcell.models.notices import GAP, Notice
-from draftcell.models.text import Text, Tool
-from draftcell.models.tools import CallReader, SchemaError, json_grammar, tool_grammar
+from draftcell.models.text import Text
+from draftcell.models.thinking import Thinking
+from draftcell.models.tools import SchemaError, json_grammar
+from draftcell.models.written import NoThinkingError, ToolChoice, WrittenChat, write_chat
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.nesting import TOO_DEEP, too_deep
 from draftcell.protocol.phone import Decoding, Request
+from draftcell.protocol.requests import objection
 
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
+MOST_CHOICES = 128  # of one request, as in OpenAI's API
 ANY_SEED = -1  # as in vLLM and llama.cpp
 # An escaped backslash and a surrogate pair are kept. What is left is half of a pair.
 SURROGATES = re.compile(rb"(\\\\|\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2})|\\ud[89a-f][0-9a-f]{2}", re.IGNORECASE)
+
+Effort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
 
 
 def _decode(data: bytes) -> dict[str, Any]:
@@ -58,7 +67,7 @@ class Move(Strict):
 class StreamOptions(Strict):
     include_usage: bool | None = None
     continuous_usage_stats: bool | None = None
-    include_obfuscation: Literal[False] | None = None
+    include_obfuscation: bool | None = None
 
 
 class CacheOptions(Strict):
@@ -68,6 +77,36 @@ class CacheOptions(Strict):
     ttl: str | None = None
     comparison_response_id: None = None
     prewarm: Literal[False] | None = None
+
+
+class Reasoning(Strict):
+    effort: Effort | None = None
+    summary: Literal["auto", "concise", "detailed"] | None = None  # none is written, since the thinking is given whole
+    generate_summary: Literal["auto", "concise", "detailed"] | None = None
+    context: Literal["auto"] | None = None
+    mode: Literal["standard"] | None = None
+
+
+class TemplateSwitches(Strict):
+    """All of vLLM's `chat_template_kwargs` that a caller may set. Others could put unescaped text in a prompt."""
+
+    enable_thinking: bool | None = None
+    thinking: bool | None = None
+
+
+class Limits(NamedTuple):
+    """Of a reply's tokens, for a request that sets none."""
+
+    text: int
+    whole: int  # for JSON, a required call or thinking, which are of no use once they are cut
+
+
+class Choice(NamedTuple):
+    """One reply that a caller asks for."""
+
+    request: Request
+    chat: WrittenChat  # for reading it
+    common_chars: int = 0  # at the start of the request, that other callers may share
 
 
 class Common(Strict, kw_only=True):
@@ -88,10 +127,23 @@ class Common(Strict, kw_only=True):
     service_tier: Literal["auto", "default", "priority"] = "auto"
     prefix: str = ""  # the name of one of the operator's, to begin with
     notice: bool = False  # then the station's
+    reasoning: Reasoning = field(default_factory=Reasoning)
+    reasoning_effort: Effort | None = None
+    chat_template_kwargs: TemplateSwitches = field(default_factory=TemplateSwitches)
+    include_reasoning: bool = True
 
     @property
     def tier(self) -> str:
         return "priority" if self.service_tier == "priority" else "default"
+
+    def thinking(self) -> tuple[bool | None, str]:
+        """Whether the caller asks the model to think, if it says, and the field by which it does."""
+        efforts = {"reasoning": self.reasoning.effort, "reasoning_effort": self.reasoning_effort}
+        said = {effort != "none": name for name, effort in efforts.items() if effort is not None}
+        said |= {on: "chat_template_kwargs" for on in astuple(self.chat_template_kwargs) if on is not None}
+        if len(said) > 1:
+            raise bad_field(said[True], f"{said[True]} asks the model to think, and {said[False]} asks it not to")
+        return said.popitem() if said else (None, "")
 
     @classmethod
     def parse(cls, data: bytes) -> Self:
@@ -113,16 +165,27 @@ class Body(Common, kw_only=True):
     max_tokens: int | None = None
     response_format: ResponseFormat = field(default_factory=ResponseFormat)
 
+    def choices(self, text: Text, limits: Limits) -> list[Choice]:
+        """The replies that it asks for, in the order of their indexes."""
+        try:
+            choices = self._choices(text, limits)
+        except SchemaError as error:
+            name = "tools" if error.tool else "response_format"
+            raise bad_field(name, f"{name} is not supported as it is: {error}") from None
+        for choice in choices:  # with every stop string, whether the cell or the reader will apply it
+            if reason := objection(replace(choice.request, stop=self._stops())):
+                raise from_objection(reason, self.grammar_field())
+        return choices
+
     def grammar_field(self) -> str:
         """What to call the request's grammar in an error."""
         return "response_format"
 
-    def call_reader(self) -> CallReader | None:
-        return None
+    def draws_seed(self) -> bool:
+        return self.seed in (None, ANY_SEED)
 
-    def common_chars(self, text: Text, request: Request) -> int:
-        """At the start of the request, that other callers may share."""
-        return 0
+    def _choices(self, text: Text, limits: Limits) -> list[Choice]:
+        raise NotImplementedError
 
     def _opening(self, shared: Shared) -> str:
         if self.prefix and self.prefix not in shared.prefixes:
@@ -130,46 +193,24 @@ class Body(Common, kw_only=True):
         named = shared.prefixes[self.prefix] if self.prefix else ""
         return shared.notice.after(named) if self.notice else named
 
-    def structured(self) -> bool:
-        """Whether the reply may be JSON or a call. A cell would cut those at a stop string, so it is sent none."""
-        return self.response_format.schema is not None
-
-    def draws_seed(self) -> bool:
-        return self.seed in (None, ANY_SEED)
-
     def _stops(self) -> tuple[str, ...]:
         return tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
 
-    def _grammar(self) -> str:
-        schema = self.response_format.schema
-        return "" if schema is None else json_grammar(schema)
-
-    def _request(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Request:
+    def _request(self, chat: WrittenChat, limits: Limits) -> Request:
         seed = secrets.randbits(63) if self.draws_seed() else (self.seed or 0) % 2**64
-        max_tokens = max_tokens if self.max_tokens is None else min(self.max_tokens, MAX_REPLY_TOKENS)
+        max_tokens = limits.text if chat.free and chat.thinking == Thinking.NONE else limits.whole
+        if self.max_tokens is not None:
+            max_tokens = min(self.max_tokens, MAX_REPLY_TOKENS)
         top_k = 0 if self.top_k == -1 else self.top_k
-        try:
-            grammar = self._grammar()
-        except SchemaError as error:
-            name = "tools" if error.tool else "response_format"
-            raise bad_field(name, f"{name} is not supported as it is: {error}") from None
-        decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos, grammar)
-        return Request(
-            prompt,
-            seed,
-            max_tokens,
-            self.temperature,
-            self._stops(),
-            prefix,
-            decoding if decoding != Decoding() else None,
-        )
+        decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos)
+        return chat.request(seed, max_tokens, self.temperature, decoding)
 
 
 class ChatBody(Body, kw_only=True):
     messages: Annotated[list[Message], Meta(min_length=1)]
     max_completion_tokens: int | None = None
     given_tools: tuple[FunctionTool, ...] | None = field(default=None, name="tools")
-    tool_choice: Literal["none", "auto", "required"] | FunctionTool = "auto"
+    tool_choice: ToolChoice | NamedTool | AllowedTools = "auto"
     parallel_tool_calls: bool = True
 
     @property
@@ -185,60 +226,73 @@ class ChatBody(Body, kw_only=True):
             functions = (Function(*astuple(tool)) for tool in shared.notice.tools)
             self.given_tools = tuple(FunctionTool("function", each) for each in functions)
 
-    def common_chars(self, text: Text, request: Request) -> int:
-        """Its system messages and tools."""
-        leading = list(takewhile(lambda turn: turn.role == "system", (message.plain() for message in self.messages)))
-        if len(leading) < 2 or not request.prefix:
-            return len("".join(request.prefix[:1]))
-        return opening_chars(text, leading, self._offered(), request.text)
+    def grammar_field(self) -> str:
+        return "tools" if self.tools and self.tool_choice != "none" else super().grammar_field()
 
-    def _offered(self) -> list[Tool]:
-        return [] if self.tool_choice == "none" else [tool.plain() for tool in self.tools]
-
-    def request(self, text: Text, max_tokens: int) -> Request:
+    def _choices(self, text: Text, limits: Limits) -> list[Choice]:
         if self.max_completion_tokens is not None:
             self.max_tokens = self.max_completion_tokens
-        if len({tool.function.name for tool in self.tools}) < len(self.tools):
+        mode, allowed = self._calling()
+        thinking, asked_by = self.thinking()
+        try:
+            chat = write_chat(
+                text,
+                conversation(self.messages),
+                [tool.plain() for tool in self.tools],
+                tool_choice=mode,
+                allowed_tools=allowed,
+                parallel_calls=self.parallel_tool_calls and not isinstance(self.tool_choice, NamedTool),
+                schema=self.response_format.schema,
+                stop=self._stops(),
+                thinking=thinking,
+            )
+        except NoThinkingError as error:
+            raise bad_field(asked_by, f"{asked_by} is not supported: {error}") from None
+        return [Choice(self._request(chat, limits), chat, self._common_chars(chat))]
+
+    def _calling(self) -> tuple[ToolChoice, set[str]]:
+        """Whether the model may or must call, and the functions that it may."""
+        choice, names = self.tool_choice, {tool.function.name for tool in self.tools}
+        if len(names) < len(self.tools):
             raise bad_field("tools", "tools must each have a name of their own")
-        if self.tool_choice not in ("none", "auto") and not self._callable():
+        mode: ToolChoice
+        if isinstance(choice, NamedTool):
+            mode, allowed = "required", {choice.function.name}
+        elif isinstance(choice, AllowedTools):
+            mode, allowed = choice.allowed_tools.mode, {tool.function.name for tool in choice.allowed_tools.tools}
+        else:
+            mode, allowed = choice, names
+        if unknown := allowed - names:
+            raise bad_field("tool_choice", f"tool_choice names {min(unknown)}, which is no function that is in tools")
+        if mode == "required" and not allowed:
             raise bad_field("tool_choice", "tool_choice asks for a call, but of no function that is in tools")
-        return self._request(*chat_blocks(text, conversation(self.messages), self._offered()), max_tokens)
+        return mode, allowed
 
-    def grammar_field(self) -> str:
-        return "tools" if self._callable() else super().grammar_field()
-
-    def call_reader(self) -> CallReader | None:
-        free = self.response_format.schema is None
-        if self._callable():
-            return CallReader(text_may_lead=free and self.tool_choice == "auto", stop=self._stops())
-        return CallReader(may_call=False) if free and (self.tools or self._shows_calls()) else None
-
-    def structured(self) -> bool:
-        return bool(self._callable()) or super().structured()
-
-    def _shows_calls(self) -> bool:
-        return any(message.tool_calls for message in self.messages)
-
-    def _callable(self) -> list[Tool]:
-        choice = self.tool_choice
-        if isinstance(choice, FunctionTool):
-            return [tool.plain() for tool in self.tools if tool.function.name == choice.function.name]
-        return [] if choice == "none" else [tool.plain() for tool in self.tools]
-
-    def _grammar(self) -> str:
-        if not (tools := self._callable()):
-            return super()._grammar()
-        parallel = self.parallel_tool_calls and not isinstance(self.tool_choice, FunctionTool)
-        return tool_grammar(
-            tools, required=self.tool_choice != "auto", parallel=parallel, answer=self.response_format.schema
-        )
+    def _common_chars(self, chat: WrittenChat) -> int:
+        """Its system messages and tools."""
+        leading = list(takewhile(lambda turn: turn.role == "system", (message.plain() for message in self.messages)))
+        if len(leading) < 2 or not chat.prefix:
+            return len("".join(chat.prefix[:1]))
+        offered = [] if self.tool_choice == "none" else [tool.plain() for tool in self.tools]
+        return opening_chars(chat.text, leading, offered, "".join(chat.prefix) + chat.prompt)
 
 
 class CompletionBody(Body, kw_only=True):
-    prompt: str | Annotated[list[str], Meta(min_length=1, max_length=1)]
+    prompt: str | Annotated[list[str], Meta(min_length=1, max_length=MOST_CHOICES)]
 
     def begin_with(self, shared: Shared) -> None:
-        self.prompt = self._opening(shared) + "".join(self.prompt)
+        self.prompt = [self._opening(shared) + prompt for prompt in self._prompts()]
 
-    def request(self, text: Text, max_tokens: int) -> Request:
-        return self._request((), self.prompt if isinstance(self.prompt, str) else self.prompt[0], max_tokens)
+    def _prompts(self) -> list[str]:
+        return [self.prompt] if isinstance(self.prompt, str) else self.prompt
+
+    def _choices(self, text: Text, limits: Limits) -> list[Choice]:
+        """A plain prompt is given as it is, and so is its reply, with any thinking."""
+        thinking, asked_by = self.thinking()
+        if thinking or (thinking is False and getattr(text, "thinks", False)):
+            raise bad_field(asked_by, f"{asked_by} is not supported with a plain prompt")
+        schema = self.response_format.schema
+        grammar = "" if schema is None else json_grammar(schema)
+        plain = WrittenChat(text, (), "", grammar=grammar, stop=self._stops(), free=schema is None)
+        written = [dataclasses.replace(plain, prompt=prompt) for prompt in self._prompts()]
+        return [Choice(self._request(each, limits), each) for each in written]

@@ -1,20 +1,24 @@
 """The shapes of a completion's answer, whole or in chunks."""
 
+import secrets
 from collections.abc import AsyncIterator
 
-from draftcell.gateway.answers import Answer, Json, Source
+from draftcell.gateway.answers import Answer, Json, Reading, Source
 from draftcell.gateway.bodies import ChatBody
 from draftcell.gateway.errors import ApiError
 from draftcell.gateway.events import event
-from draftcell.models.tools import Delta
+from draftcell.models.replies import Delta
 
 
 class Completion(Answer):
+    """Its choices come one after another, in a stream too."""
+
     def __init__(self, source: Source) -> None:
         super().__init__(source)
         self._chat = chat = isinstance(source.body, ChatBody)
+        self._read: list[Reading] = []  # the last may be under way
         self._head: Json = {
-            "id": f"{'chatcmpl' if chat else 'cmpl'}-{self._id}",
+            "id": f"{'chatcmpl' if chat else 'cmpl'}-{secrets.token_hex(12)}",
             "object": "chat.completion.chunk" if chat else "text_completion",
             "created": self._created,
             "model": source.model,
@@ -22,52 +26,82 @@ class Completion(Answer):
         }
 
     async def whole(self) -> Json:
-        text = "".join([piece.text async for piece in self._pieces() if piece.call is None])
-        message: Json = {"role": "assistant", "content": text}
-        if self._calls is not None and self._calls.calls:
-            calls = [self._call(number, call.name, call.arguments) for number, call in enumerate(self._calls.calls)]
-            message |= {"content": text or None, "tool_calls": calls}
-        choice = _choice({"message": message} if self._chat else {"text": text}, self._finish_reason())
+        choices = []
+        async for reading in self._readings():
+            pieces = [piece async for piece in self._pieces(reading)]
+            text = "".join(piece.text for piece in pieces if piece.call is None)
+            reasoning = "".join(piece.reasoning for piece in pieces)
+            content: Json = {"message": _message(reading, text, reasoning)} if self._chat else {"text": text}
+            choices.append(self._choice(content, reading.finish_reason()))
         kind = "chat.completion" if self._chat else "text_completion"
-        return {**self._head, "object": kind, "choices": [choice], "usage": self._usage()}
+        return {**self._head, "object": kind, "choices": choices, "usage": self._usage()}
 
     async def events(self) -> AsyncIterator[bytes]:
-        role, options = {"role": "assistant"}, self._source.body.stream_options
-
-        def chunk(piece: Delta, finish_reason: str | None) -> bytes:
-            content: Json = {"delta": role | self._delta(piece)} if self._chat else {"text": piece.text}
-            role.clear()
-            usage = {"usage": self._usage()} if options.include_usage and options.continuous_usage_stats else {}
-            return event({**self._head, "choices": [_choice(content, finish_reason)], **usage})
-
-        async for piece in self._pieces():
-            yield chunk(piece, None)
-        yield chunk(Delta(""), self._finish_reason())
-        if options.include_usage:
+        async for reading in self._readings():
+            role: Json = {"role": "assistant"}
+            async for piece in self._pieces(reading):
+                yield self._chunk(role | _delta(reading, piece), piece.text, None)
+                role = {}
+            yield self._chunk(role | {"content": ""}, "", reading.finish_reason())
+        if self._source.body.stream_options.include_usage:
             yield event({**self._head, "choices": [], "usage": self._usage()})
         yield b"data: [DONE]\n\n"
 
     def failure(self, error: ApiError) -> bytes:
         return event(error.body)
 
-    def _delta(self, piece: Delta) -> Json:
-        if piece.call is None:
-            return {"content": piece.text}
-        call = self._call(piece.call, piece.name, piece.text) if piece.name else {"function": {"arguments": piece.text}}
-        return {"tool_calls": [{"index": piece.call, **call}]}
+    async def _readings(self) -> AsyncIterator[Reading]:
+        self._read.append(self._source.first)
+        yield self._source.first
+        async for reading in self._source.later:
+            self._read.append(reading)
+            yield reading
 
-    def _call(self, number: int, name: str, arguments: str) -> Json:
-        return {
-            "id": self._call_id(number),
-            "type": "function",
-            "function": {"name": name, "arguments": arguments},
-        }
+    def _chunk(self, delta: Json, text: str, finish_reason: str | None) -> bytes:
+        options = self._source.body.stream_options
+        content: Json = {"delta": delta} if self._chat else {"text": text}
+        usage = {"usage": self._usage()} if options.include_usage and options.continuous_usage_stats else {}
+        return self._delta_event({**self._head, "choices": [self._choice(content, finish_reason)], **usage})
+
+    def _choice(self, content: Json, finish_reason: str | None) -> Json:
+        return {"index": len(self._read) - 1, **content, "logprobs": None, "finish_reason": finish_reason}
 
     def _usage(self) -> Json:
-        prompt, completion = self._source.prompt_tokens, len(self._reply.tokens)
-        usage = {"prompt_tokens": prompt, "completion_tokens": completion, "total_tokens": prompt + completion}
-        return {**usage, "prompt_tokens_details": {"cached_tokens": min(self._reply.cached_tokens, prompt)}}
+        prompt, completion = self._source.prompt_tokens, sum(len(each.reply.tokens) for each in self._read)
+        return {
+            "prompt_tokens": prompt,
+            "completion_tokens": completion,
+            "total_tokens": prompt + completion,
+            "prompt_tokens_details": {"cached_tokens": min(self._source.first.reply.cached_tokens, prompt)},
+            "completion_tokens_details": {"reasoning_tokens": sum(each.reasoning_tokens() for each in self._read)},
+        }
 
 
-def _choice(content: Json, finish_reason: str | None) -> Json:
-    return {"index": 0, **content, "logprobs": None, "finish_reason": finish_reason}
+def _message(reading: Reading, text: str, reasoning: str) -> Json:
+    message: Json = {"role": "assistant", "content": text}
+    if reasoning:
+        message |= {"content": text or None, **_reasoning(reasoning)}
+    if calls := reading.reader.calls:
+        made = [_call(reading.call_id(number), call.name, call.arguments) for number, call in enumerate(calls)]
+        message |= {"content": text or None, "tool_calls": made}
+    return message
+
+
+def _delta(reading: Reading, piece: Delta) -> Json:
+    if piece.reasoning:
+        return _reasoning(piece.reasoning)
+    if piece.call is None:
+        return {"content": piece.text}
+    call: Json = {"function": {"arguments": piece.text}}
+    if piece.name:
+        call = _call(reading.call_id(piece.call), piece.name, piece.text)
+    return {"tool_calls": [{"index": piece.call, **call}]}
+
+
+def _reasoning(text: str) -> Json:
+    """Under vLLM's name for it, and under its earlier one, which many libraries still read."""
+    return {"reasoning": text, "reasoning_content": text}
+
+
+def _call(call_id: str, name: str, arguments: str) -> Json:
+    return {"id": call_id, "type": "function", "function": {"name": name, "arguments": arguments}}

@@ -8,10 +8,12 @@ from http import HTTPStatus
 from aiohttp import hdrs, web
 
 from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
-from draftcell.protocol.requests import TOO_LONG
+from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
 
 RETRY_AFTER_MS = "Retry-After-Ms"
 RETRY_UNAVAILABLE_S = 2.0
+# LiteLLM and LangChain know this error by the words "prompt is too long", and not by its code.
+EXCEEDS_CONTEXT = "The prompt is too long, and exceeds the context window"
 
 
 class ApiError(Exception):
@@ -48,8 +50,8 @@ def bad_field(name: str | None, message: str) -> ApiError:
 def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
     """Why the limits or the model will never take a request, whose grammar was made from `grammar_field`."""
     reason = re.sub(r"^grammar\b", grammar_field, reason)
-    if reason.startswith(TOO_LONG):
-        return ApiError(HTTPStatus.BAD_REQUEST, "context_length_exceeded", reason)
+    if reason.startswith((TOO_LONG, OVER_CACHE)):
+        return ApiError(HTTPStatus.BAD_REQUEST, "context_length_exceeded", f"{EXCEEDS_CONTEXT}: {reason}")
     field = re.match(r"(\w+) (must|may|is)\b", reason)
     return bad_field(field and field[1], reason)
 

@@ -15,9 +15,7 @@ ANY_MODEL = {"", "any", "default", "draftcell", "hash"}
 DEFAULTS: dict[str, tuple[object, ...]] = {
     "n": (1,),
     "verbosity": ("medium",),
-    "reasoning_effort": ("none",),
-    "reasoning": ({}, {"effort": "none"}),
-    "include": ([], ["reasoning.encrypted_content"]),  # of which there is none
+    "include": ([], ["reasoning.encrypted_content"]),  # thinking is given in plain text
     "truncation": ("disabled",),
     "background": (False,),
     "best_of": (1,),
@@ -40,7 +38,6 @@ DEFAULTS: dict[str, tuple[object, ...]] = {
     "skip_special_tokens": (True,),
     "add_generation_prompt": (True,),
     "continue_final_message": (False,),
-    "chat_template_kwargs": ({},),
     "priority": (0,),
     "tools": ([],),
     "functions": ([],),

@@ -2,7 +2,9 @@
 
 from typing import Annotated, Any, Literal
 
+import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from draftcell.gateway.errors import bad_field
 from draftcell.models.text import ChatMessage, Tool, ToolCall
@@ -46,6 +48,8 @@ class Message(Strict):
     tool_calls: list[Call] = []
     tool_call_id: str | None = None
     parsed: Any = None
+    reasoning: str = ""
+    reasoning_content: str = ""  # its earlier name in vLLM
 
     def __post_init__(self) -> None:
         if self.role != "assistant" and (self.content is None or self.tool_calls):
@@ -56,7 +60,8 @@ class Message(Strict):
     def plain(self) -> ChatMessage:
         content = "\n".join(part.text for part in self.content) if isinstance(self.content, list) else self.content
         calls = tuple(ToolCall(call.function.name, call.function.arguments or "{}") for call in self.tool_calls)
-        return ChatMessage("system" if self.role == "developer" else self.role, content or "", calls, self.name)
+        role = "system" if self.role == "developer" else self.role
+        return ChatMessage(role, content or "", calls, self.name, self.reasoning or self.reasoning_content)
 
 
 class Function(Strict):
@@ -67,7 +72,7 @@ class Function(Strict):
 
 
 class FunctionTool(Strict):
-    """An entry of `tools`, or the one that `tool_choice` names."""
+    """An entry of `tools`, or one that `tool_choice` names."""
 
     type: Literal["function"]
     function: Function
@@ -75,6 +80,23 @@ class FunctionTool(Strict):
     def plain(self) -> Tool:
         function = self.function
         return Tool(function.name, function.description or "", function.parameters or {}, function.strict)
+
+
+class NamedTool(Strict, tag_field="type", tag="function"):
+    """A `tool_choice` that asks for one call of that function."""
+
+    function: Function
+
+
+class Allowed(Strict):
+    mode: Literal["auto", "required"]
+    tools: tuple[FunctionTool, ...]
+
+
+class AllowedTools(Strict, tag_field="type", tag="allowed_tools"):
+    """A `tool_choice` by which the model is shown every tool, and may call only some."""
+
+    allowed_tools: Allowed
 
 
 class NamedSchema(Strict):
@@ -104,7 +126,8 @@ def conversation(messages: list[Message]) -> list[ChatMessage]:
     turns: list[ChatMessage] = []
     at = 0
     while at < len(messages):
-        message, ids = messages[at], [call.id for call in messages[at].tool_calls]
+        message = _without_cut_call(messages, at)
+        ids = [call.id for call in message.tool_calls]
         results = messages[at + 1 : at + 1 + len(ids)]
         answered = [result.tool_call_id for result in results if result.tool_call_id is not None]
         if message.role == "tool" or sorted(ids) != sorted(answered):
@@ -114,6 +137,24 @@ def conversation(messages: list[Message]) -> list[ChatMessage]:
         turns += [turn.plain() for turn in (message, *results)]
         at += 1 + len(ids)
     return turns
+
+
+def _without_cut_call(messages: list[Message], at: int) -> Message:
+    """A call that was cut short cannot be made, so it needs no result. It is left out if it has none."""
+    calls = messages[at].tool_calls
+    if not calls or is_json(calls[-1].function.arguments):
+        return messages[at]
+    if any(result.tool_call_id == calls[-1].id for result in messages[at + 1 : at + 1 + len(calls)]):
+        return messages[at]
+    return replace(messages[at], tool_calls=calls[:-1])
+
+
+def is_json(text: str) -> bool:
+    try:
+        msgspec.json.decode(text, type=msgspec.Raw)
+    except (msgspec.DecodeError, RecursionError):
+        return False
+    return True
 
 
 def without_blanks(message: object) -> object:

@@ -43,7 +43,7 @@ class Call:
 
     def __init__(self, metrics: Metrics, route: str) -> None:
         self.outcome = ABANDONED
-        self.reply: Reply | None = None
+        self.replies: list[Reply] = []
         self._metrics = metrics
         self._route = route
         self._arrived = time.monotonic()
@@ -53,6 +53,6 @@ class Call:
 
     def ended(self) -> None:
         self._metrics.requests.labels(self._route, self.outcome).inc()
-        if self.reply is not None:
-            self._metrics.tokens.inc(len(self.reply.tokens))
-            self._metrics.accepted.inc(self.reply.accepted)
+        for reply in self.replies:
+            self._metrics.tokens.inc(len(reply.tokens))
+            self._metrics.accepted.inc(reply.accepted)

@@ -36,7 +36,7 @@ def chat_blocks(text: Text, messages: Sequence[ChatMessage], tools: Sequence[Too
         cuts.update(_cut(start, whole) for start in system_blocks(text, messages[0].content, tools))
     if not any(cuts):
         cuts.add(opening_chars(text, [], tools, whole) or min(len(whole), 1))
-    so_far = sha256(msgspec.json.encode((text.tokenizer, tools)))
+    so_far = sha256(msgspec.json.encode((text.tokenizer, tools, sorted(cuts))))
     turns = 0  # a template may give many turns one cut, and each costs a rendering
     for place, message in enumerate(messages):
         so_far.update(msgspec.json.encode(message))

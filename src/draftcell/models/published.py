@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 
-from draftcell.models.text import Text
+from draftcell.models.text import Text, traits
 
 TEXT_FILE = "text.json"  # enough to chat
 TOKENIZER_FILE = "tokenizer.json"  # only a drafter needs to split text
@@ -29,6 +29,7 @@ def text_file(text: Text, vocabulary: int, rules: ChatRules) -> bytes:
         "tokenizer": text.tokenizer,
         "controls": text.controls,
         "stop_strings": text.stop_strings,
+        **dict.fromkeys(traits(text), True),
         "pieces": [text.piece(token).decode("latin-1") for token in range(vocabulary)],
     }
     return msgspec.json.encode(msgspec.structs.asdict(rules) | described)

@@ -1,6 +1,6 @@
 """Stop strings, as every verifier and every reader of a reply applies them."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from draftcell.models.base import Job, Verdict
 from draftcell.protocol.phone import Finish
@@ -53,6 +53,14 @@ class Stops:
             if self.find(symbols) is not None:
                 return Verdict(verdict.tokens[:count], Finish.STOP_STRING)
         return verdict
+
+
+def split_at_marker(text: str, markers: Sequence[str]) -> tuple[str, str]:
+    """What comes before the first marker, or before an end that could still grow into one; and the rest."""
+    starts = range(max(len(text) - max(map(len, markers), default=0), 0), len(text))
+    undecided = next((at for at in starts if any(marker.startswith(text[at:]) for marker in markers)), len(text))
+    at = min([undecided, *(text.index(marker) for marker in markers if marker in text)])
+    return text[:at], text[at:]
 
 
 def text_bytes(symbols: str) -> bytes:

@@ -21,7 +21,7 @@ class Tool(Struct, frozen=True):
 
 class ToolCall(Struct, frozen=True):
     name: str
-    arguments: str  # as JSON
+    arguments: str  # as JSON, unless the call was cut short
 
 
 class ChatMessage(Struct, frozen=True):
@@ -29,10 +29,12 @@ class ChatMessage(Struct, frozen=True):
     content: str
     calls: tuple[ToolCall, ...] = ()  # that the assistant made after its text
     name: str = ""  # of the speaker, for templates that show it
+    reasoning: str = ""  # that the assistant wrote before its text; a template may show it, or drop it
 
 
 # Of a `Text`.
 OPTIONAL = ("encode", "encode_replies", "end_tokens", "takes_grammars", "unchecked_prompt", "published", "template_sum")
+TRAITS = "thinks", "takes_grammars"  # false unless it says otherwise
 
 
 class Text(Protocol):
@@ -40,6 +42,8 @@ class Text(Protocol):
 
     Some have more, which callers do without if it is missing: `encode`, `encode_replies` and `end_tokens` for guesses,
     a quicker `unchecked_prompt`, `published` for phones in other languages, and `template_sum` for a `Wording`.
+    `thinks` says that the model may begin a reply with `<think>`, and `with_thinking` sets its template's switch.
+    `takes_grammars` says that every engine with this text obeys them.
     """
 
     tokenizer: int  # the vocabulary's fingerprint, as in a phone's hello
@@ -61,6 +65,10 @@ class Text(Protocol):
 
 def template_sum(text: Text | None) -> int:
     return getattr(text, "template_sum", 0)
+
+
+def traits(text: Text) -> list[str]:
+    return [name for name in TRAITS if getattr(text, name, False)]
 
 
 def reply_text(text: Text, tokens: Iterable[int]) -> str:

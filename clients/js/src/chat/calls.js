@@ -1,11 +1,12 @@
 // Tool calls as text, in the Hermes format: how a prompt offers tools, and reading calls back from a reply.
 import { spaced } from "./json.js";
 import { firstOf, undecidedFrom } from "./stops.js";
+import { readThought } from "./thinking.js";
 
 export const OPEN = "<tool_call>";
 export const CLOSE = "}\n</tool_call>";
 const MARKERS = [OPEN, "</tool_call>", "<tool_response>", "</tool_response>"];
-const CALL = /\n?<tool_call>\n\{"name": ("(?:[^"\\]|\\.)*"), "arguments": (.*?)\}\n<\/tool_call>/gsy;
+const CALL = /[ \n]*<tool_call>\n\{"name": ("(?:[^"\\]|\\.)*"), "arguments": (.*?)\}\n<\/tool_call>/gsy;
 
 const offer = (tools) => `You can call these functions:
 <tools>
@@ -26,13 +27,27 @@ export function described({ name, description, parameters = {} }) {
   return { type: "function", function: { name, ...given } };
 }
 
-/** The same conversation as plain turns, for a chat template that has no place for tools. */
+const IN_MARKERS = {
+  call: (call) => OPEN + headOf(call.name) + call.arguments + CLOSE,
+  result: (content) => `<tool_response>\n${content}\n</tool_response>`,
+  afterResults: "",
+};
+const IN_WORDS = {
+  call: (call) => `I called ${call.name} with ${call.arguments}.`,
+  result: (content) => `The result is: ${content}`,
+  afterResults: "\nAnswer from this result.",
+};
+
+/**
+ * The same conversation as plain turns, for a chat template that has no place for tools.
+ * With no tools to offer, earlier calls are told in words. A model that is shown markers writes them again.
+ */
 export function spelledOut(messages, tools) {
-  const turns = [];
-  for (const [place, { role, content, name, calls = [] }] of messages.entries()) {
-    const result = `<tool_response>\n${content}\n</tool_response>`;
-    const parts = [content, ...calls.map((call) => OPEN + headOf(call.name) + call.arguments + CLOSE)];
-    if (role !== "tool") turns.push({ role, content: parts.filter(Boolean).join("\n"), name });
+  const [turns, write] = [[], tools.length > 0 ? IN_MARKERS : IN_WORDS];
+  for (const [place, { role, content, name, reasoning, calls = [] }] of messages.entries()) {
+    const result = write.result(content) + (messages[place + 1]?.role === "tool" ? "" : write.afterResults);
+    const parts = [content, ...calls.map(write.call)];
+    if (role !== "tool") turns.push({ role, content: parts.filter(Boolean).join("\n"), name, reasoning });
     else if (messages[place - 1]?.role === "tool") turns.at(-1).content += `\n${result}`;
     else turns.push({ role: "user", content: result });
   }
@@ -42,22 +57,30 @@ export function spelledOut(messages, tools) {
 }
 
 /**
- * Splits a reply's text so far into its `content`, which only ever grows, and its `calls`, if all are complete.
- * `finish` is the reply's. It is `atRest` where it could end, and `stopped` once a stop string has ended free text.
- *
- * Content ends at any marker, since what follows a stray one is a call that is not allowed or a made-up result.
+ * Splits a reply's text so far into its `reasoning` and `content`, which only ever grow, and its `calls`, if all are
+ * complete. `finish` is the reply's. It is `atRest` where it could end, and `stopped` once a stop string has ended free text.
  */
-export function readCalls(text, finish, { textMayLead, mayCall, stop }) {
+export function readCalls(text, finish, { thinking = "none", ...how }) {
+  const { reasoning, rest, open } = readThought(text, finish, thinking);
+  const read = readAnswer(rest, finish, how);
+  return { ...read, reasoning, atRest: read.atRest && !open };
+}
+
+/** In a chat that `hasTools`, content ends at any marker, since a stray one begins a forbidden call or a made-up result. */
+function readAnswer(text, finish, { textMayLead, mayCall, stop, hasTools = true }) {
   const read = { content: "", calls: [], atRest: textMayLead, stopped: false };
-  if (!textMayLead && !OPEN.startsWith(text.slice(0, OPEN.length))) return { ...read, content: text };
-  const [markerAt, stopAt] = [firstOf(text, MARKERS), firstOf(text, textMayLead ? stop : [])];
-  const growing = finish ? (finish === "length" ? MARKERS : []) : [...MARKERS, ...stop];
+  const markers = hasTools ? MARKERS : [];
+  const mayOpen = (start) => hasTools && OPEN.startsWith(start);
+  if (!textMayLead && !mayOpen(text.slice(0, OPEN.length))) return { ...read, content: text };
+  const [markerAt, stopAt] = [firstOf(text, markers), firstOf(text, textMayLead ? stop : [])];
+  const growing = finish ? (finish === "length" ? markers : []) : [...markers, ...stop];
   const end = Math.min(markerAt, stopAt, undecidedFrom(text, growing));
   if (textMayLead) read.content = text.slice(0, end);
-  if (stopAt === end && end < markerAt && !OPEN.startsWith(text.slice(end))) return { ...read, stopped: true };
+  if (stopAt === end && end < markerAt && !mayOpen(text.slice(end))) return { ...read, stopped: true };
   const rest = text.slice(firstOf(text, [OPEN]));
   if (!mayCall || !rest) return read;
-  const atRest = rest.replace(CALL, "") === "";
+  // After a call, anything but another is only the model's way to end its reply.
+  const atRest = !/^[ \n]*<tool_call>/.test(rest.replace(CALL, ""));
   const calls = [...rest.matchAll(CALL)].map(([, name, given]) => ({ name: JSON.parse(name), arguments: given }));
   return { ...read, atRest, calls: atRest ? calls : [] };
 }

@@ -3,6 +3,7 @@ import { demand } from "../limits.js";
 import { CLOSE, headOf, OPEN } from "./calls.js";
 import { isObject, spaced } from "./json.js";
 import { enforceable, misread } from "./schemas.js";
+import { BEGIN, startRules } from "./thinking.js";
 
 // With one way to space and spell JSON, no argument can contain CLOSE, and no key can pass for another.
 const SPELLING = {
@@ -31,19 +32,45 @@ function argumentsOf({ parameters }) {
 }
 
 // Text ends at a stray marker, so one at its start would leave nothing. A model that begins one meant to call.
-const TEXT_RULE = String.raw`TEXT: /(?s:.*)/ & ~/\s*<(\/tool_|tool_[^c])(?s:.*)/`;
+const STRAY = String.raw`\/tool_|tool_[^c]`;
+// After a call, the model must be free to write what it likes, or a newline before prose would force another call.
+// Whatever is not a call is dropped, so it has room for little more than one token.
+const PARALLEL_RULES = [
+  "calls: call (NEXT call)* AFTER?",
+  String.raw`NEXT: /[ \n]{0,8}${OPEN}/`,
+  String.raw`AFTER: /(?s:.){1,24}/ & ~/\s*${OPEN}(?s:.*)/`,
+];
 
-export const jsonGrammar = (schema) => `start: ${jsonRule(schema, true)}\n`;
+/** Free text, which begins with no tag that is `banned`, and cannot pass for thinking. */
+function textRule(banned, thinking) {
+  if (thinking === "possible") banned += `|${BEGIN.slice(1)}`;
+  return String.raw`TEXT: /(?s:.*)/ & ~/\s*<(${banned})(?s:.*)/`;
+}
+
+export function jsonGrammar(schema, thinking) {
+  const value = jsonRule(schema, true);
+  if (thinking === "none") return `start: ${value}\n`;
+  return [...startRules("answer", thinking, false), `answer: ${value}`, ""].join("\n");
+}
+
+/** Any text that does not begin with a marker, and so would not be empty once it is read. */
+export const noCallGrammar = (thinking) =>
+  [...startRules("TEXT", thinking, true), textRule(String.raw`\/?tool_`, thinking), ""].join("\n");
 
 /** Unless a call is `required`, the reply may be text, or JSON that matches the `schema`. */
-export function toolGrammar(tools, { required, parallel, schema }) {
+export function toolGrammar(tools, { required, parallel, schema, thinking }) {
   const rules = [];
-  if (required) rules.push(`start: "${OPEN}" calls`);
-  else if (schema) rules.push(`start: answer | "${OPEN}" calls`, `answer: ${jsonRule(schema, true)}`);
-  else rules.push("start: TEXT | lead calls", TEXT_RULE, `lead[lazy]: TEXT "${OPEN}"`);
+  if (required) {
+    rules.push(...startRules(`"${OPEN}" calls`, thinking, false));
+  } else if (schema) {
+    rules.push(...startRules(`answer | "${OPEN}" calls`, thinking, false), `answer: ${jsonRule(schema, true)}`);
+  } else {
+    rules.push(...startRules("TEXT | lead calls", thinking, true));
+    rules.push(textRule(STRAY, thinking), `lead[lazy]: TEXT "${OPEN}"`);
+  }
   const choices = tools.map(({ name }, number) => `${spaced(headOf(name))} tool${number}`);
   rules.push(
-    parallel ? `calls: call ("\\n${OPEN}" call)*` : "calls: call",
+    ...(parallel ? PARALLEL_RULES : ["calls: call"]),
     `call: (${choices.join(" | ")}) ${spaced(CLOSE)}`,
     ...tools.map((tool, number) => `tool${number}: ${jsonRule(argumentsOf(tool), tool.strict ?? required, tool.name)}`),
   );

@@ -25,6 +25,8 @@ export interface Message {
   content: string;
   calls?: readonly ToolCall[];
   name?: string;
+  /** What the assistant thought before its text. The model's template may show it, or drop it. */
+  reasoning?: string;
 }
 
 export interface AssistantMessage extends Message {
@@ -39,6 +41,8 @@ export interface Chat extends Sampling {
   parallelCalls?: boolean;
   /** A JSON schema that the reply's text must match. */
   schema?: object;
+  /** Turns a reasoning model's thinking on or off. By default the model decides. */
+  thinking?: boolean;
   /** Cancels the reply, whose loop then throws the signal's reason. */
   signal?: AbortSignal;
 }
@@ -48,8 +52,10 @@ export type Saved = Readonly<Record<string, unknown>>;
 
 /** A loop over it gives its final text from the start, piece by piece. Leaving the loop cancels it. */
 export interface ChatReply extends Progress, AsyncIterable<string> {
-  /** The final text so far, without any calls. It only ever grows. */
+  /** The final text so far, without any thinking or calls. It only ever grows. */
   readonly text: string;
+  /** What a reasoning model has thought so far, before its text. It only ever grows. */
+  readonly reasoning: string;
   /** The drafter's guess at the text that follows. */
   readonly draft: string;
   /** For the conversation. It has calls only once `finish` is "calls". */

@@ -2,6 +2,15 @@
 
 export const isObject = (value) => typeof value === "object" && value !== null && !Array.isArray(value);
 
+export function isJson(text) {
+  try {
+    JSON.parse(text);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
 export const mapEntries = (object, change) => Object.fromEntries(Object.entries(object).map(change));
 
 export function spaced(value) {

@@ -33,9 +33,14 @@ export class ChatReply extends EventTarget {
     this.#follow(signal, writer);
   }
 
-  /** The final text so far, without any calls. It only ever grows. */
+  /** The final text so far, without any thinking or calls. It only ever grows. */
   get text() {
     return this.#read.content;
+  }
+
+  /** What a reasoning model has thought so far, before its text. It only ever grows. */
+  get reasoning() {
+    return this.#read.reasoning ?? "";
   }
 
   /** The drafter's guess at the text that follows. */
@@ -47,7 +52,9 @@ export class ChatReply extends EventTarget {
 
   /** For the conversation. It has `calls` only once the reply has finished with them. */
   get message() {
-    return { role: "assistant", content: this.text, calls: this.#finish === "calls" ? this.#read.calls : [] };
+    const { text: content, reasoning } = this;
+    const calls = this.#finish === "calls" ? this.#read.calls : [];
+    return { role: "assistant", content, calls, ...(reasoning && { reasoning }) };
   }
 
   /** "end", "calls", "length", "stop" or "cancelled"; null while the reply runs, and after an error. */
@@ -182,9 +189,10 @@ export class ChatReply extends EventTarget {
     if (this.#reply.tokens.length < this.#tokens.length) throw notAsSaved();
     this.#replyText.end();
     this.#reread(finish);
-    // The model's own stop strings end any reply, even inside a call or a JSON value, unless they spell its end token.
+    // The model's own stop strings end any reply, even inside thinking, a call or JSON, unless they spell its end token.
     const atRest = this.#read.atRest || Object.values(this.#text.controls).includes(this.#tokens.at(-1));
-    if (finish === "length" || (finish === "stop" && this.#how.structured && !atRest)) return "length";
+    const cut = this.#how.structured ? !atRest : this.#read.atRest === false;
+    if (finish === "length" || (finish === "stop" && cut)) return "length";
     return this.#read.calls.length > 0 ? "calls" : finish;
   }
 

@@ -3,7 +3,7 @@ import { PhoneError } from "../error.js";
 import { demand } from "../limits.js";
 import { ESCAPE, Markers } from "../markers.js";
 import { described, spelledOut } from "./calls.js";
-import { withStrings } from "./json.js";
+import { isJson, withStrings } from "./json.js";
 import { Spellings } from "./spellings.js";
 import { bytesOf, newDecoder } from "./stops.js";
 
@@ -19,6 +19,8 @@ export class ModelText {
   constructor(rules) {
     this.controls = rules.controls;
     this.stopStrings = rules.stop_strings;
+    this.thinks = Boolean(rules.thinks);
+    this.takesGrammars = Boolean(rules.takes_grammars);
     this.#rules = rules;
     this.#markers = new Markers(rules.markers ?? []);
     const [plain, withTools] = [rules.template, rules.template_with_tools].map((text) => text && new Template(text));
@@ -44,12 +46,14 @@ export class ModelText {
   }
 
   /** The prompt for the assistant's next turn. Unless `checked`, the template may have made a marker in it. */
-  prompt(messages, tools, { checked = true } = {}) {
+  prompt(messages, tools, { checked = true, thinking } = {}) {
     demand(this.#templates.plain, "the model has no chat template; send it plain prompts");
     if (!this.#templates.withTools) [messages, tools] = [spelledOut(messages, tools), []];
     const spellings = new Spellings();
     const chat = { messages: messages.map((message) => this.#turn(message, spellings)), tools: null };
     if (tools.length > 0) chat.tools = this.#escaped(spellings.parse(JSON.stringify(tools.map(described))));
+    // As Qwen's templates and DeepSeek's call the switch.
+    if (thinking !== undefined) Object.assign(chat, { enable_thinking: thinking, thinking });
     const prompt = spellings.restore(this.#render(chat));
     if (checked) this.#check(chat, prompt);
     return prompt.startsWith(this.#rules.opening) && !prompt.startsWith(NO_OPENING) ? prompt : NO_OPENING + prompt;
@@ -78,12 +82,17 @@ export class ModelText {
     return this.#rules.markers ? withStrings(value, (text) => this.#markers.escape(text, byModel)) : value;
   }
 
-  #turn({ role, content, name, calls = [] }, spellings) {
+  /** Arguments that are not JSON, as when a call was cut short, are shown as the text that they are. */
+  #turn({ role, content, name, reasoning, calls = [] }, spellings) {
     const called = (call) => ({
       type: "function",
-      function: { name: call.name, arguments: spellings.parse(call.arguments) },
+      function: {
+        name: call.name,
+        arguments: isJson(call.arguments) ? spellings.parse(call.arguments) : call.arguments,
+      },
     });
     const given = { role, ...(name && { name }), ...(calls.length > 0 && { tool_calls: calls.map(called) }) };
+    if (reasoning) Object.assign(given, { reasoning, reasoning_content: reasoning });
     return { ...this.#escaped(given), content: this.#escaped(content, role === "assistant") };
   }
 }

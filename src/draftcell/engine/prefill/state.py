@@ -12,6 +12,7 @@ from draftcell.pool.forecast import prefill_rate
 from draftcell.protocol.engines import identity
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.phone import Request
+from draftcell.protocol.requests import OVER_CACHE
 
 REFRESH_EVERY_S = 0.25
 PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
@@ -48,7 +49,7 @@ class Prefill:
         text = self.cache.open(session, request)
         too_long = self.budget.too_long(text)
         self.close(text, now)
-        return "the prompt and max_tokens together are more than this server's cache holds" if too_long else ""
+        return OVER_CACHE if too_long else ""
 
     def recovering(self) -> bool:
         """Phones are waiting for more prefill than can go beside the usual checks."""

@@ -12,21 +12,22 @@ from draftcell.gateway.events import event
 from draftcell.gateway.responses.body import ResponseBody
 from draftcell.gateway.responses.items import Turn
 from draftcell.gateway.responses.memory import Conversation
-from draftcell.models.tools import Delta
+from draftcell.models.replies import Delta
 
 ECHOED = (
     *("instructions", "previous_response_id", "max_output_tokens", "temperature", "top_p", "text"),
-    *("tool_choice", "parallel_tool_calls", "store", "metadata"),
+    *("tool_choice", "parallel_tool_calls", "store", "metadata", "reasoning"),
 )
 
 Step = tuple[str, Json]  # an event's type after "response.", and its fields
 
 
 class Response(Answer):
-    """Its output is a message, then an item for each call. Only the last item is ever open."""
+    """Its output is any reasoning, a message, then an item for each call. Only the last item is ever open."""
 
     def __init__(self, body: ResponseBody, history: list[Turn], conversation: Conversation, source: Source) -> None:
         super().__init__(source)
+        self._reading = source.first
         self._history = history
         self._conversation = conversation if body.store else None
         self._output: list[Json] = []
@@ -57,6 +58,7 @@ class Response(Answer):
     def failure(self, error: ApiError) -> bytes:
         """The `openai` SDK raises only for an event that has `error`, and its types have the same fields flat."""
         self._head |= {"status": "failed", "error": {"code": "server_error", "message": str(error)}}
+        self.keep()
         said = self._event("error", {**error.body["error"], **error.body})
         return said + self._event("response.failed", {"response": self._head})
 
@@ -66,70 +68,89 @@ class Response(Answer):
             return
         items = self._output[:-1] if self._open else self._output
         if self._open and self._open[0].call is None:
-            items.append(self._output[-1] | {"content": [_part("".join(piece.text for piece in self._open))]})
-        turns = msgspec.convert(items, list[Turn])
-        self._conversation.keep(str(self._head["id"]), self._history + turns)
-        for turn in turns:
-            self._conversation.keep(turn.id, [turn])
+            items.append(self._output[-1] | {"status": "incomplete", "content": [self._part(self._open_text())]})
+        status = "cancelled" if self._head["status"] == "in_progress" else self._head["status"]
+        response = self._head | {"status": status, "output": items}
+        self._conversation.keep(str(self._head["id"]), response, self._history, msgspec.convert(items, list[Turn]))
         self._conversation = None
 
     def _event(self, kind: str, fields: Json) -> bytes:
-        return event(fields | {"type": kind, "sequence_number": next(self._numbers)}, kind)
+        data = fields | {"type": kind, "sequence_number": next(self._numbers)}
+        return self._delta_event(data, kind) if "delta" in data else event(data, kind)
 
     async def _steps(self) -> AsyncIterator[Step]:
         yield "created", {"response": self._head}
         yield "in_progress", {"response": self._head}
-        async for piece in self._pieces():
+        async for piece in self._pieces(self._reading):
             for step in self._add(piece):
                 yield step
         for step in self._end():
             yield step
 
     def _add(self, piece: Delta) -> Iterator[Step]:
-        if self._open and self._open[0].call != piece.call:
+        if self._open and _place(self._open[0]) != _place(piece):
             yield from self._close("completed")
-        if not self._open:
-            own = token_hex(12)  # an id recalls its text, so none may give another away
-            item: Json = {"id": f"msg_{own}", "type": "message", "role": "assistant", "content": []}
-            if piece.call is not None:
-                item = {"id": f"fc_{own}", "type": "function_call", "name": piece.name}
-                item |= {"call_id": self._call_id(piece.call), "arguments": ""}
-            self._output.append(item | {"status": "in_progress"})
+        self._open.append(piece)
+        if len(self._open) == 1:
+            self._output.append(self._new_item(piece) | {"status": "in_progress"})
             yield "output_item.added", self._item()
             if piece.call is None:
-                yield "content_part.added", self._within(content_index=0, part=_part(""))
-        self._open.append(piece)
-        if piece.text and piece.call is None:
+                yield "content_part.added", self._within(content_index=0, part=self._part(""))
+        if piece.reasoning:
+            yield "reasoning_text.delta", self._within(content_index=0, delta=piece.reasoning)
+        elif piece.text and piece.call is None:
             yield "output_text.delta", self._within(content_index=0, delta=piece.text, logprobs=[])
         elif piece.text:
             yield "function_call_arguments.delta", self._within(delta=piece.text)
 
+    def _new_item(self, piece: Delta) -> Json:
+        own = token_hex(12)  # an id recalls its text, so none may give another away
+        if piece.reasoning:
+            return {"id": f"rs_{own}", "type": "reasoning", "summary": [], "content": []}
+        if piece.call is None:
+            return {"id": f"msg_{own}", "type": "message", "role": "assistant", "content": []}
+        call_id = self._reading.call_id(piece.call)
+        return {"id": f"fc_{own}", "type": "function_call", "name": piece.name, "call_id": call_id, "arguments": ""}
+
     def _close(self, status: str) -> Iterator[Step]:
-        item, text = self._output[-1], "".join(piece.text for piece in self._open)
-        if self._open[0].call is None:
-            item |= {"status": status, "content": [_part(text)]}
-            yield "output_text.done", self._within(content_index=0, text=text, logprobs=[])
-            yield "content_part.done", self._within(content_index=0, part=_part(text))
+        item, text, first = self._output[-1], self._open_text(), self._open[0]
+        if first.call is None:
+            item |= {"status": status, "content": [self._part(text)]}
+            if first.reasoning:
+                yield "reasoning_text.done", self._within(content_index=0, text=text)
+            else:
+                yield "output_text.done", self._within(content_index=0, text=text, logprobs=[])
+            yield "content_part.done", self._within(content_index=0, part=self._part(text))
         else:
             item |= {"status": status, "arguments": text}
             yield "function_call_arguments.done", self._within(name=item["name"], arguments=text)
         self._open.clear()
         yield "output_item.done", self._item()
 
+    def _open_text(self) -> str:
+        return "".join(piece.reasoning + piece.text for piece in self._open)
+
+    def _part(self, text: str) -> Json:
+        """Of the open item."""
+        if self._open[0].reasoning:
+            return {"type": "reasoning_text", "text": text}
+        return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
+
     def _end(self) -> Iterator[Step]:
-        cut = self._finish_reason() == "length"
+        cut = self._reading.finish_reason() == "length"
         status = "incomplete" if cut else "completed"
-        if not self._output:  # an agent would take a response with no item for a turn that must be run again
+        # An agent would take a response with no message or call for a turn that must be run again.
+        if not self._output or (self._open[0].reasoning and not cut):
             yield from self._add(Delta(""))
         yield from self._close(status)
-        prompt, reply = self._source.prompt_tokens, len(self._reply.tokens)
+        prompt, reply = self._source.prompt_tokens, self._reading.reply
         self._head |= {"status": status, "incomplete_details": {"reason": "max_output_tokens"} if cut else None}
         self._head["usage"] = {
             "input_tokens": prompt,
-            "input_tokens_details": {"cached_tokens": min(self._reply.cached_tokens, prompt), "cache_write_tokens": 0},
-            "output_tokens": reply,
-            "output_tokens_details": {"reasoning_tokens": 0},
-            "total_tokens": prompt + reply,
+            "input_tokens_details": {"cached_tokens": min(reply.cached_tokens, prompt), "cache_write_tokens": 0},
+            "output_tokens": len(reply.tokens),
+            "output_tokens_details": {"reasoning_tokens": self._reading.reasoning_tokens()},
+            "total_tokens": prompt + len(reply.tokens),
         }
         self.keep()
         yield status, {"response": self._head}
@@ -141,5 +162,6 @@ class Response(Answer):
         return {"output_index": len(self._output) - 1, "item_id": self._output[-1]["id"], **fields}
 
 
-def _part(text: str) -> Json:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
+def _place(piece: Delta) -> tuple[bool, int | None]:
+    """Pieces with the same place make one item."""
+    return bool(piece.reasoning), piece.call

@@ -1,29 +1,58 @@
 """A request for a response, and the chat request that means the same."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import field
+from msgspec import Meta, field
 from msgspec.structs import asdict
 
 from draftcell.gateway.bodies import MAX_BODY_BYTES, ChatBody, Common
 from draftcell.gateway.errors import bad_field, from_objection
-from draftcell.gateway.messages import Function, FunctionTool, Message, NamedSchema, ResponseFormat, Strict
+from draftcell.gateway.messages import (
+    Allowed,
+    AllowedTools,
+    Function,
+    FunctionTool,
+    Message,
+    NamedSchema,
+    NamedTool,
+    ResponseFormat,
+    Strict,
+)
 from draftcell.gateway.responses.items import Reference, Said, Turn, messages_of, tidied
 from draftcell.gateway.responses.memory import Conversation
+from draftcell.models.written import ToolChoice
 from draftcell.protocol.requests import TOO_LONG
 
 CHAT_NAMES = {"messages": "input", "max_tokens": "max_output_tokens", "response_format": "text.format"}
 
 
 class FlatTool(Function, kw_only=True):
-    """An entry of `tools`, or the one that `tool_choice` names."""
+    """An entry of `tools`, or one that `tool_choice` names."""
 
     type: Literal["function"]
+    allowed_callers: Annotated[list[Literal["direct", "programmatic"]], Meta(min_length=1)] | None = None
     defer_loading: Literal[False] | None = None
     output_schema: dict[str, Any] | None = None  # it binds the app, and not the model
 
+    def __post_init__(self) -> None:
+        if self.allowed_callers and "direct" not in self.allowed_callers:
+            raise ValueError("allowed_callers must include direct, since the model runs no programs")
+
     def nested(self) -> FunctionTool:
         return FunctionTool("function", self)
+
+
+class FlatNamed(Function, tag_field="type", tag="function"):
+    def nested(self) -> NamedTool:
+        return NamedTool(self)
+
+
+class FlatAllowed(Strict, tag_field="type", tag="allowed_tools"):
+    mode: Literal["auto", "required"]
+    tools: tuple[FlatTool, ...]
+
+    def nested(self) -> AllowedTools:
+        return AllowedTools(Allowed(self.mode, tuple(tool.nested() for tool in self.tools)))
 
 
 class Format(Strict, omit_defaults=True):
@@ -50,7 +79,7 @@ class ResponseBody(Common, kw_only=True):
     max_output_tokens: int | None = None
     text: TextOptions = field(default_factory=TextOptions)
     tools: tuple[FlatTool, ...] | None = None
-    tool_choice: Literal["none", "auto", "required"] | FlatTool = "auto"
+    tool_choice: ToolChoice | FlatNamed | FlatAllowed = "auto"
     parallel_tool_calls: bool = True
     store: bool = True
     metadata: dict[str, Any] = field(default_factory=dict)
@@ -81,6 +110,6 @@ class ResponseBody(Common, kw_only=True):
             max_tokens=self.max_output_tokens,
             response_format=ResponseFormat(shape.type, None if shape.schema is None else NamedSchema(shape.schema)),
             given_tools=None if self.tools is None else tuple(tool.nested() for tool in self.tools),
-            tool_choice=choice.nested() if isinstance(choice, FlatTool) else choice,
+            tool_choice=choice if isinstance(choice, str) else choice.nested(),
             parallel_tool_calls=self.parallel_tool_calls,
         )

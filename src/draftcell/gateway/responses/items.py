@@ -2,12 +2,14 @@
 
 from typing import Any, Literal
 
+from msgspec import field
+
 from draftcell.gateway.errors import bad_field
-from draftcell.gateway.messages import Call, CalledFunction, Message, Name, Strict, without_blanks
+from draftcell.gateway.messages import Call, CalledFunction, Message, Name, Strict, is_json, without_blanks
 
 
 class Part(Strict):
-    type: Literal["input_text", "output_text"]
+    type: Literal["input_text", "output_text", "reasoning_text", "summary_text"]
     text: str
     annotations: Any = None  # the model is shown none of these
     logprobs: Any = None
@@ -32,6 +34,16 @@ class Called(Item, tag="function_call"):
     arguments: str
     parsed_arguments: Any = None
 
+    @property
+    def cut(self) -> bool:
+        return self.status == "incomplete" or not is_json(self.arguments)
+
+
+class Thought(Item, tag="reasoning"):
+    content: str | list[Part] = ""
+    summary: list[Part] = field(default_factory=list)  # the model is shown neither of these
+    encrypted_content: str = ""
+
 
 class Returned(Item, tag="function_call_output"):
     call_id: str
@@ -43,7 +55,7 @@ class Reference(Item, tag="item_reference"):
     pass
 
 
-Turn = Said | Called | Returned
+Turn = Said | Called | Returned | Thought
 
 
 def tidied(item: object) -> object:
@@ -54,30 +66,43 @@ def tidied(item: object) -> object:
 
 
 def messages_of(turns: list[Turn]) -> list[Message]:
-    """An assistant's text and its calls are items of their own, and make one message."""
+    """An assistant's thinking, its text and its calls are items of their own, and make one message.
+
+    A call that was cut short cannot be made, so it needs no output. It is left out if it has none.
+    """
     messages: list[Message] = []
     unanswered: set[str] = set()
+    returned = {turn.call_id for turn in turns if isinstance(turn, Returned)}
     for turn in turns:
-        speaking = bool(messages) and messages[-1].role == "assistant"
         if isinstance(turn, Returned):
             if turn.call_id not in unanswered:
                 raise bad_field("input", f"input has an output for {turn.call_id}, but no function_call awaits it")
             unanswered.remove(turn.call_id)
             messages.append(Message("tool", _text(turn.output), tool_call_id=turn.call_id))
-        elif unanswered and not (speaking and (isinstance(turn, Called) or turn.role == "assistant")):
+            continue
+        by_the_model = not isinstance(turn, Said) or turn.role == "assistant"
+        if unanswered and not (by_the_model and messages[-1].role == "assistant"):
             break
-        elif isinstance(turn, Called):
-            if not speaking:
-                messages.append(Message("assistant"))
-            messages[-1].tool_calls.append(Call(turn.call_id, CalledFunction(turn.name, turn.arguments)))
+        if not (by_the_model and messages and _goes_on(messages[-1], turn)):
+            messages.append(Message(turn.role if isinstance(turn, Said) else "assistant", ""))
+        message = messages[-1]
+        if isinstance(turn, Thought):
+            message.reasoning += _text(turn.content)
+        elif isinstance(turn, Said):
+            message.content = f"{message.content}{_text(turn.content)}"
+        elif turn.call_id in returned or not turn.cut:
+            message.tool_calls.append(Call(turn.call_id, CalledFunction(turn.name, turn.arguments)))
             unanswered.add(turn.call_id)
-        elif unanswered:
-            messages[-1].content = f"{messages[-1].content or ''}{_text(turn.content)}"
-        else:
-            messages.append(Message(turn.role, _text(turn.content)))
     if unanswered:
         raise bad_field("input", f"input needs a function_call_output after the call {min(unanswered)}")
     return messages
+
+
+def _goes_on(message: Message, turn: Said | Called | Thought) -> bool:
+    """Whether an item of the model's belongs to that message, and does not begin the next."""
+    if message.role != "assistant":
+        return False
+    return isinstance(turn, Called) or bool(message.tool_calls) or not message.content
 
 
 def _text(content: str | list[Part]) -> str:

@@ -32,8 +32,12 @@ ANSWER_WITHIN_S = 10.0
 NONCE_BYTES = 12
 MOST_BYTES = 64 << 20
 ENTRY_BYTES = 600  # for a key and its notes
+IN_PATH = "response_id"
 
 Origin = tuple[Client, tuple[bytes, ...]]  # a phone, and the erasures of it that came before its session
+
+# An id names the turns that it stands for, and perhaps a response too.
+TURNS, RESPONSE = "t", "r"
 
 _turns = msgspec.json.Decoder(list[Turn])
 
@@ -46,6 +50,7 @@ class Entry(NamedTuple):
     data: bytes
     at: float
     origins: frozenset[Origin]
+    owned: tuple[str, ...] = ()  # the keys of other entries that are deleted with it
 
     def lives(self, answers: Mapping[Client, Kept]) -> bool:
         age_s = time.monotonic() - self.at
@@ -65,6 +70,14 @@ class Memory:
         self._bytes += len(entry.data) + ENTRY_BYTES
         while self._bytes > MOST_BYTES:
             self._forget(next(iter(self.entries)))
+
+    def delete(self, key: str) -> bool:
+        """With all that it owns. False if it is not held."""
+        if (entry := self.entries.get(key)) is None:
+            return False
+        for each in self.entries.keys() & {key, *entry.owned}:
+            self._forget(each)
+        return True
 
     async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
         """The phones forget too, as they ask. While the cell is out of reach, its last answer counts."""
@@ -101,16 +114,34 @@ class Conversation:
 
     def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
         """With their size in bytes. They may go nowhere before `confirm` has returned."""
-        if (entry := self._memory.entries.get(self._caller + key)) is None:
+        data = self._unsealed(TURNS, key, field)
+        return _turns.decode(data), len(data)
+
+    async def retrieve(self, key: str) -> bytes:
+        """A stored response, as JSON."""
+        try:
+            data = self._unsealed(RESPONSE, key, IN_PATH)
+        except SealedError:
+            await self.confirm(self.phones)
+            data = self._unsealed(RESPONSE, key, IN_PATH)
+        await self.confirm(self.phones)
+        return data
+
+    def delete(self, key: str) -> None:
+        """A stored response and its items. Later responses keep their own copies of its text."""
+        if not self._memory.delete(self._caller + RESPONSE + key):
+            raise _not_held(key, IN_PATH)
+
+    def _unsealed(self, kind: str, key: str, field: str) -> bytes:
+        if (entry := self._memory.entries.get(self._caller + kind + key)) is None:
             raise _not_held(key, field)
         self._recalled[key, field] = entry
         if (cipher := self._cipher(entry.origins)) is None:
             raise SealedError
         try:
-            data = cipher.decrypt(entry.data[:NONCE_BYTES], entry.data[NONCE_BYTES:], None)
+            return cipher.decrypt(entry.data[:NONCE_BYTES], entry.data[NONCE_BYTES:], None)
         except InvalidTag:  # a phone has another name or fleet by now, so it would hear of no erasure of this
             raise _not_held(key, field) from None
-        return _turns.decode(data), len(data)
 
     def _cipher(self, origins: Iterable[Origin]) -> AESGCM | None:
         """The request keeps each key that it has once had, since it has the text anyway."""
@@ -142,12 +173,23 @@ class Conversation:
             if not entry.lives(self._answers) or self._cipher(entry.origins) is None:
                 raise _not_held(*asked)
 
-    def keep(self, key: str, turns: list[Turn]) -> None:
-        """A key is lacking only if the rider was erased as the reply began."""
+    def keep(self, key: str, response: object, history: list[Turn], output: list[Turn]) -> None:
+        """A response, the conversation that it ends, and each of its items.
+
+        The response goes in last, so it outlasts the others, and can delete them for as long as they are held.
+        """
+        named = {key: history + output} | {turn.id: [turn] for turn in output}
+        owned = {self._caller + TURNS + name: turns for name, turns in named.items()}
+        for name, turns in owned.items():
+            self._seal(name, turns)
+        self._seal(self._caller + RESPONSE + key, response, tuple(owned))
+
+    def _seal(self, key: str, value: object, owned: tuple[str, ...] = ()) -> None:
+        """A phone's key is lacking only if the rider was erased as the reply began."""
         origins, nonce = frozenset(self._keys), os.urandom(NONCE_BYTES)
         if (cipher := self._cipher(origins)) is not None:
-            sealed = nonce + cipher.encrypt(nonce, msgspec.json.encode(turns), None)
-            self._memory.keep(self._caller + key, Entry(sealed, time.monotonic(), origins))
+            sealed = nonce + cipher.encrypt(nonce, msgspec.json.encode(value), None)
+            self._memory.keep(key, Entry(sealed, time.monotonic(), origins, owned))
 
 
 async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
@@ -166,6 +208,8 @@ async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
 
 
 def _not_held(key: str, field: str) -> ApiError:
+    if field == IN_PATH:
+        return ApiError(404, "response_not_found", f"this gateway does not hold the response {key}", param=field)
     code = "item_not_found" if field == "input" else "previous_response_not_found"
     message = f"{field} names {key}, which this gateway does not hold; send whole items, with store: false"
     return ApiError(400, code, message, param=field)

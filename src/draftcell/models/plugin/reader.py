@@ -84,7 +84,9 @@ class ReadText:
 
     def __init__(self, reader: Reader, speller: Reader | None = None) -> None:
         """With a `speller` for the pieces, they wait for no other thread's prompt."""
-        self.tokenizer, controls, self.stop_strings, self.end_tokens, encodes, self.template_sum = reader.ready()
+        facts = reader.ready()
+        self.tokenizer, controls, self.stop_strings, self.end_tokens, encodes, traits, self.template_sum = facts
+        vars(self).update(dict.fromkeys(traits, True))
         self.controls: Mapping[str, int] = controls
         self.encode = self._encode if encodes else None
         self._reader, self._speller = reader, speller or reader

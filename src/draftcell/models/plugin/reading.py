@@ -20,14 +20,17 @@ from draftcell.models.plugin.child import run_child
 from draftcell.models.plugin.find import describe, find_engine
 from draftcell.models.plugin.interfaces import Engine, EngineError
 from draftcell.models.plugin.template import sum_of
-from draftcell.models.text import ChatMessage, Tool
+from draftcell.models.text import ChatMessage, Tool, traits
 from draftcell.protocol.phone import Request
 from draftcell.protocol.wording import Checksum
 
 PIECES_S = 0.001
 Count = Annotated[int, Meta(ge=0, lt=NO_LIMIT)]
-# The tokenizer's fingerprint, control tokens, stop strings and end tokens, whether it encodes, and its template's sum.
-Facts = tuple[int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool, Checksum]
+# The tokenizer's fingerprint, control tokens, stop strings and end tokens, whether it encodes, which of `TRAITS` it
+# has, and its template's sum.
+Facts = tuple[
+    int, dict[str, Count], tuple[Annotated[str, Meta(min_length=1)], ...], tuple[Count, ...], bool, list[str], Checksum
+]
 
 
 def facts(engine: Engine) -> Facts:
@@ -37,7 +40,7 @@ def facts(engine: Engine) -> Facts:
     controls = {spelling: index(token) for spelling, token in text.controls.items()}
     ends = sorted(map(index, getattr(text, "end_tokens", ())))
     encodes = bool(getattr(text, "encode", None))
-    claimed = text.tokenizer, controls, tuple(text.stop_strings), ends, encodes, sum_of(text)
+    claimed = text.tokenizer, controls, tuple(text.stop_strings), ends, encodes, traits(text), sum_of(text)
     found: Facts = msgspec.convert(claimed, Facts)
     return found
 

@@ -1,5 +1,6 @@
 """A Hugging Face tokenizer, its chat template, and what its model's files say ends a reply."""
 
+import copy
 import json
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property, partial
@@ -17,6 +18,7 @@ from draftcell.models.published import TEXT_FILE, TOKENIZER_FILE, ChatRules, tex
 from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.markers import BYTE_PIECE, Markers
 from draftcell.models.text import ChatMessage, Tool, ToolCall, reply_text
+from draftcell.models.thinking import TAGS
 from draftcell.models.tools import call_text, described, spelled_out
 from draftcell.protocol.wording import checksum
 
@@ -24,12 +26,15 @@ from draftcell.protocol.wording import checksum
 NO_OPENING = "\ufdd1"
 
 CHECKED_PIECES = 4000
+THINKING_SWITCHES = "enable_thinking", "thinking"  # as Qwen's templates and DeepSeek's call it
 
 _BYTE_OF = {char: byte for byte, char in bytes_to_unicode().items()}
 
 
 class RealText:
     """Owns the mapping between a model's text and its tokens, in both directions."""
+
+    takes_grammars = True
 
     def __init__(self, files: ModelFiles) -> None:
         library = AutoTokenizer.from_pretrained(files.folder, trust_remote_code=False)
@@ -38,6 +43,8 @@ class RealText:
         self.wrote_chats = False  # an app that sends only plain prompts may have any template
         self._name = files.name
         self._library = library
+        self._switches: dict[str, bool] = {}
+        self._switched: dict[bool, RealText] = {}
         definition = json.loads(library.backend_tokenizer.to_str()) | {"truncation": None, "padding": None}
         core = Tokenizer.from_str(json.dumps(definition))
         framed = core.encode("a")
@@ -59,8 +66,11 @@ class RealText:
         }
         if core.decoder is not None:
             self._check_pieces([number for _, number in vocabulary if number not in added])
-        # Many fine-tuned models do not mark their end token as special.
-        silent = {number for number, token in added.items() if token.special} | (self.end_tokens & self._pieces.keys())
+        tags = {number for number, token in added.items() if token.content in TAGS}
+        self.thinks = bool(tags) or any(tag in str(library.chat_template) for tag in TAGS)
+        # Some models mark the tags of thinking as special, and many fine-tuned ones do not so mark their end token.
+        special = {number for number, token in added.items() if token.special} - tags
+        silent = special | (self.end_tokens & self._pieces.keys())
         spellings = {number: self._pieces.pop(number).decode(errors="replace") for number in sorted(silent)}
         self.controls: Mapping[str, int] = {
             added[number].content if number in added else spelling: number for number, spelling in spellings.items()
@@ -91,6 +101,15 @@ class RealText:
     def unchecked_prompt(self, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> str:
         """Much quicker, for finding places in a prompt. The template may have made a marker in it."""
         return self.chat_prompt(messages, tools, checked=False)
+
+    def with_thinking(self, on: bool) -> "RealText":
+        """The same text, whose chat template is told whether the model should think."""
+        self.wrote_chats = True
+        if on not in self._switched:
+            switched = copy.copy(self)
+            switched._switches = dict.fromkeys(THINKING_SWITCHES, on)
+            self._switched[on] = switched
+        return self._switched[on]
 
     def count(self, prompt: str) -> int:
         return len(self.encode(prompt))
@@ -156,7 +175,8 @@ class RealText:
     def _render(self, messages: Sequence[ChatMessage], tools: Sequence[Tool], checked: bool = True) -> str:
         """A template may delete or join text, and so make a marker of its parts. Of defused text it can make none."""
         markers = self._markers
-        apply = partial(self._library.apply_chat_template, tokenize=False, add_generation_prompt=True)
+        options: dict[str, Any] = {"tokenize": False, "add_generation_prompt": True, **self._switches}
+        apply = partial(self._library.apply_chat_template, **options)
         try:
             offered = _changed(list(map(described, tools)), markers.escape)
             chat: list[Any] = [list(map(self._turn, messages)), offered or None]
@@ -169,15 +189,24 @@ class RealText:
 
     def _turn(self, message: ChatMessage) -> dict[str, Any]:
         """As chat templates take one."""
-        functions = [{"name": call.name, "arguments": json.loads(call.arguments)} for call in message.calls]
+        functions = [{"name": call.name, "arguments": _parsed(call.arguments)} for call in message.calls]
         calls = [{"type": "function", "function": function} for function in functions]
         given = {"role": message.role, "name": message.name, "tool_calls": calls}
+        given |= {"reasoning": message.reasoning, "reasoning_content": message.reasoning}
         content = self._markers.escape(message.content, by_model=message.role == "assistant")
         escaped = {key: _changed(value, self._markers.escape) for key, value in given.items() if value}
         return escaped | {"content": content}
 
     def _opens(self, tokens: list[int]) -> bool:
         return tokens[: len(self._opening)] == self._opening
+
+
+def _parsed(arguments: str) -> Any:
+    """Arguments that are not JSON, as when a call was cut short, are shown as the text that they are."""
+    try:
+        return json.loads(arguments)
+    except ValueError:
+        return arguments
 
 
 def _changed(value: Any, change: Callable[[str], str]) -> Any:
