@@ -24,6 +24,7 @@ from draftcell.replication.holders import added, holders
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import behind_s
 
+FOUNDED = "the cell is new"
 EPOCH_LEAP = 1000  # past any epoch that servers which are left out may have reached
 MANY = 5  # servers
 WAY_ON = "if it is gone for good, run `draftcell recover --without {}`"
@@ -231,7 +232,7 @@ def _found(poll: Poll) -> Claim | str:
         return f"a new cell needs {', '.join(poll.awaited or poll.unheard)} to answer"
     standbys = tuple(member for name in founders[1:] for member in poll.answers if member.name == name)
     record = Record(0, 0, poll.me, standbys, dated=poll.dated, site=poll.site)
-    return _claim(poll, record, "the cell is new", (), tuple(poll.awaited))
+    return _claim(poll, record, FOUNDED, (), tuple(poll.awaited))
 
 
 def _take_over(poll: Poll, record: Record) -> Claim | str:

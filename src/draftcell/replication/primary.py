@@ -70,6 +70,7 @@ class Primary:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
         self.table = context.copy.table
+        self.won = now, claim.reason  # when and why, for the live page
         self.request = claim.request  # the last primary's, if it handed over
         self.membership = Membership(context, claim, self._relisted, deposed)
         self.in_sync = InSyncSet(context)
