@@ -197,6 +197,28 @@ def test_a_reload_needs_no_answer_from_the_server_of_its_url(connected, page):
     answered(page)
 
 
+def test_after_a_reload_with_every_server_dead_it_keeps_the_text_and_can_be_stopped(tmp_path, page):
+    with real_fleet(tmp_path, model=ModelSettings(fixed_ms=300)) as fleet:
+        connect(page, url=f"http://127.0.0.1:{fleet.settings.servers[0].port}")
+        ask(page, "Next train?")
+        expect(page.locator(".user + .assistant")).not_to_be_empty()
+        for name in "abc":
+            fleet.kill(name)
+        expect(page.locator("#status")).to_contain_text("Reconnecting")
+        shown = page.text_content(".user + .assistant")
+        page.reload()
+        expect(page.locator("#status")).to_contain_text("Reconnecting")
+        page.get_by_role("button", name="Stop").click()
+        assert (page.text_content(".user + .assistant"), kept(page)["running"]) == (shown, None)
+        page.get_by_role("button", name="Stop").click()
+        expect(page.locator("#setup")).to_be_visible()
+
+
+def test_a_question_of_only_spaces_is_not_sent(connected, page):
+    ask(page, "   ")
+    assert kept(page)["messages"] == []
+
+
 def test_a_double_tap_on_ask_stops_nothing(connected, page):
     page.get_by_label("Question").fill("Next train?")
     page.evaluate("for (const id of ['send', 'stop']) document.getElementById(id).click()")

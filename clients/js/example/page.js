@@ -17,6 +17,7 @@ const $ = (id) => document.getElementById(id);
 const tab = JSON.parse(sessionStorage.getItem("trip-help")) ?? { setup: null, messages: [], running: null };
 const keep = (changes) => sessionStorage.setItem("trip-help", JSON.stringify(Object.assign(tab, changes)));
 let client;
+let attempts = 0; // to connect. Only the latest counts.
 
 function say(status) {
   if ($("status").textContent !== status) $("status").textContent = status;
@@ -31,7 +32,7 @@ function showAll() {
   $("setup").hidden = Boolean(tab.setup);
   $("chat").hidden = $("ask").hidden = !tab.setup;
   $("send").hidden = $("restart").hidden = !client || Boolean(tab.running);
-  $("stop").hidden = !client || !tab.running;
+  $("stop").hidden = Boolean(client) && !tab.running;
   $("chat").replaceChildren();
   const shown = [{ role: "assistant", content: WELCOME }, ...tab.messages, tab.running?.message];
   for (const message of shown) if (message?.content) show(message);
@@ -100,23 +101,41 @@ async function answer(begin) {
   showAll();
 }
 
+/** With no client, Stop ends the saved reply where it stands. With no reply either, it goes back to the form. */
+function stopConnecting() {
+  if (tab.running) {
+    keep({ messages: [...tab.messages, tab.running.message], running: null });
+    say("Stopped. Still connecting…");
+  } else {
+    attempts++;
+    keep({ setup: null, found: null });
+    say("");
+  }
+  showAll();
+}
+
 async function start(setup) {
+  const attempt = ++attempts;
   for (const [name, value] of Object.entries(setup)) $("setup").elements[name].value = value;
   client?.close();
   client = null;
   keep({ setup });
   showAll();
-  say("Connecting…");
+  say(tab.running ? "Reconnecting: no server has answered yet." : "Connecting…");
+  $("stop").onclick = stopConnecting;
   try {
-    client = await connect({
+    const connected = await connect({
       ...setup,
       station: setup.station || tab.found?.[setup.url],
       knownServers: tab.known?.[setup.url],
       drafter: { model: "model", none: null }[setup.drafter],
     });
+    if (attempt !== attempts) return connected.close();
+    client = connected;
   } catch (error) {
+    if (attempt !== attempts) return;
     say(`Failed: ${error.message}`);
-    if (tab.running && error.code === "unavailable") setTimeout(start, 2000, setup);
+    if (tab.running && error.code === "unavailable") setTimeout(() => attempt === attempts && start(setup), 2000);
     else keep({ setup: null, found: null });
   }
   showAll();
@@ -136,8 +155,10 @@ $("setup").onsubmit = (event) => {
 $("ask").onsubmit = (event) => {
   event.preventDefault();
   if (!client || tab.running) return;
-  tab.messages.push({ role: "user", content: event.target.question.value });
+  const content = event.target.question.value;
   event.target.reset();
+  if (!content.trim()) return;
+  tab.messages.push({ role: "user", content });
   // Stop takes the place of Ask.
   $("stop").disabled = true;
   setTimeout(() => ($("stop").disabled = false), DOUBLE_TAP_MS);

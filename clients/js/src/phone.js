@@ -81,8 +81,8 @@ export class Phone {
   }
 
   /** For a chat's `saved`. Without its `session` and `cell`, the reply can be found only by asking again. */
-  resume(request, { session, cell, tokens, wording, tokenizer }) {
-    return this.#begin(request, false, { wording, tokenizer }, { session, cell, tokens });
+  resume(request, { session, cell, tokens, grewOn, wording, tokenizer }) {
+    return this.#begin(request, false, { wording, tokenizer }, { session, cell, tokens, grewOn });
   }
 
   /** A link names its tokenizer once, and the drafter rests while that is not its own. */

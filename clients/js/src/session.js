@@ -68,6 +68,8 @@ export class Session extends EventTarget {
   /** When the last draft with a stamp was sent. */
   #timedAt = -Infinity;
   #progressAt = performance.now();
+  /** How long an earlier page had waited for the next token, until that token comes. */
+  #waitedBeforeMs = 0;
   /** When the last order came, if it asked for a draft. */
   #orderedAt = null;
 
@@ -88,6 +90,7 @@ export class Session extends EventTarget {
       this.#id = place.session = earlier.session;
       [place.cell, place.servedOn] = [earlier.cell, Date.now()];
       this.chain.final.push(...earlier.tokens);
+      if (earlier.grewOn) this.#waitedBeforeMs = Math.max(Date.now() - earlier.grewOn, 0);
     }
     place.shown ||= this.#hadBefore > 0;
     drafting.restart(this);
@@ -309,7 +312,8 @@ export class Session extends EventTarget {
   #resume() {
     const { session, cell, servedOn, room } = this.#place;
     const { final } = this.chain;
-    const waitedMs = this.#id ? performance.now() - this.#progressAt : Math.max(Date.now() - servedOn, 0);
+    const sinceTokenMs = this.#waitedBeforeMs + performance.now() - this.#progressAt;
+    const waitedMs = this.#id ? sinceTokenMs : Math.max(Date.now() - servedOn, 0);
     return {
       type: "Resume",
       session,
@@ -388,6 +392,7 @@ export class Session extends EventTarget {
     if (fresh.length > 0) {
       const won = this.chain.won(fresh);
       this.accepted += won;
+      this.#waitedBeforeMs = 0;
       [this.#progressAt, this.#place.servedOn] = [performance.now(), Date.now()];
       if (this.#orderedAt !== null) this.#drafting.turned(this.#progressAt - this.#orderedAt, won);
     }

@@ -150,8 +150,17 @@ test("a saved reply that the cell does not have for this rider is an error", asy
   assert.throws(() => client.resume({ ...saved, session: [1] }), { code: "bad_request" });
 });
 
+test("a saved reply keeps the date of its last token until the next", async (t) => {
+  const saved = await savedAt(t, "dee", 5);
+  assert.ok(Math.abs(Date.now() - saved.grewOn) < 60_000);
+  const reply = (await rider(t, { token: "dee", station: "harrow" })).resume({ ...saved, grewOn: 1000 });
+  assert.equal(reply.saved.grewOn, 1000);
+  await reply.whole();
+  assert.ok(reply.saved.grewOn >= saved.grewOn);
+});
+
 test("a reply that 0.5.0 saved, with no session, still goes on", async (t) => {
-  const { session, cell, ...saved } = await savedAt(t, "ed", 5);
+  const { session, cell, grewOn, ...saved } = await savedAt(t, "ed", 5);
   assert.deepEqual(Object.keys(saved), ["request", "reading", "structured", "tokens"]);
   const reply = (await rider(t, { token: "ed", station: "harrow" })).resume(saved);
   assert.deepEqual(reply.saved, saved);

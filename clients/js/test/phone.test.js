@@ -520,6 +520,16 @@ test("a saved reply is resumed at its position, and vouched for only after an ac
   );
 });
 
+test("a saved reply's wait runs on from the earlier page's last token", (t) => {
+  const script = new Script(t);
+  script.now = 40_000;
+  script.phone.resume(SAVED, { session: new Uint8Array(12), cell: 0, tokens: [10, 11], grewOn: 5000 });
+  return script.run(
+    ...[dials(A), status(A), sent({ type: "Resume", waited_ms: 35_000 })],
+    ...[admit(A), ack(A, 2, [12]), status(A, { epoch: 2 }), sent({ type: "Resume", waited_ms: 0 })],
+  );
+});
+
 test("a saved reply with no session is not vouched for below what was shown", (t) => {
   const script = new Script(t);
   script.phone.resume(SAVED, { tokens: [10, 11] });

@@ -117,16 +117,22 @@ class Client {
 
   /** Goes on with a reply from its `saved`, in this page or a later one. */
   resume(saved, { signal } = {}) {
-    const { tokens, session, cell } = saved ?? {};
+    const { tokens, session, cell, grewOn } = saved ?? {};
     const { wording, spelling, ...request } = saved?.request ?? {};
     const placed = session === undefined || (isSessionId(session) && isCount(cell));
+    const dated = grewOn === undefined || Number.isFinite(grewOn);
     const worded = wording === undefined || areCounts([wording?.template, wording?.name]);
     demand(
-      /^\d+$/.test(request.seed) && areCounts(tokens) && placed && worded && (!spelling || isSpelling(spelling)),
+      /^\d+$/.test(request.seed) &&
+        areCounts(tokens) &&
+        placed &&
+        dated &&
+        worded &&
+        (!spelling || isSpelling(spelling)),
       "resume takes what a reply's `saved` gave",
     );
     const tokenizer = BigInt((spelling ?? this.#textFrom).tokenizer);
-    const earlier = { session: session && Uint8Array.from(session), cell, tokens, wording, tokenizer };
+    const earlier = { session: session && Uint8Array.from(session), cell, tokens, grewOn, wording, tokenizer };
     const reply = this.#phone.resume({ ...request, seed: BigInt(request.seed) }, earlier);
     return new ChatReply({ reply, ...this.#textFor(spelling), how: { ...saved, wording } }, signal, {
       learn: (other) => this.#learn(other),

@@ -19,6 +19,8 @@ export class ChatReply extends EventTarget {
   #replyText;
   /** A reply that was saved with no session is sent from its start, so these may be ahead of the phone's. */
   #tokens = [];
+  /** The date of its last token, or of its start, so that a reload does not restart the rider's wait. */
+  #grewOn;
   #read;
   #finish = null;
   #error = null;
@@ -88,7 +90,7 @@ export class ChatReply extends EventTarget {
       tokens: this.tokens,
     };
     if (!place || tokens.length < this.#tokens.length) return saved;
-    return { ...saved, session: [...place.session], cell: place.cell };
+    return { ...saved, session: [...place.session], cell: place.cell, grewOn: this.#grewOn };
   }
 
   cancel() {
@@ -120,7 +122,8 @@ export class ChatReply extends EventTarget {
     return !this.#finish && !this.#error;
   }
 
-  #begin({ reply, text, spelling, load, how: { reading, structured, wording, tokens = [] } }) {
+  #begin({ reply, text, spelling, load, how: { reading, structured, wording, tokens = [], grewOn = Date.now() } }) {
+    this.#grewOn = grewOn;
     this.#reply = reply;
     this.#how = { reading, structured };
     this.#worded = wording && { wording };
@@ -197,6 +200,7 @@ export class ChatReply extends EventTarget {
   }
 
   #add(token) {
+    this.#grewOn = Date.now();
     this.#tokens.push(token);
     this.#replyText.add(token);
   }
