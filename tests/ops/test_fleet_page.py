@@ -2,11 +2,14 @@
 
 import signal
 
+import msgspec
 import pytest
 from ops.test_live_page import at_localhost, page  # noqa: F401
 from playwright.sync_api import expect
 from real_fleet import real_fleet, riders
 
+from draftcell.admin.overview import CellView
+from draftcell.server.metrics.survey import Listed, Surveyed
 from draftcell.settings import CellSettings
 
 pytestmark = pytest.mark.cluster
@@ -85,3 +88,40 @@ def test_a_degraded_cell_comes_first_and_a_far_one_is_neither_red_nor_a_dead_end
         expect(page.locator("#served")).to_contain_text("0 of 2")
         page.click("#cells a:has-text('harbour')")
         expect(page).to_have_url(f"{fleet.settings.admin_url(fleet.settings.server('h'))}/?cell=1")
+
+
+def test_the_page_finds_a_neighbour_when_all_of_its_cells_servers_die(tmp_path, page):  # noqa: F811
+    cells = CellSettings(id=0, home="a"), CellSettings(id=1, home="d")
+    with real_fleet(tmp_path, "abcde", cells=cells, standbys=1, start_s=120) as fleet:
+        fleet.settled("d", 1)
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#served")).to_have_text("2 of 2 cells served, 5 of 5 servers up")
+        page.click("#pause")
+        for name in "abc":
+            fleet.servers[name].process.kill()
+        expect(page.locator("#served")).to_have_text("1 of 2 cells served, 2 of 5 servers up")
+        expect(page.locator("#health")).to_contain_text("cell 0")
+
+
+def metro(lost_zone):
+    """What a survey would give for 270 stations in nine zones, of which one is lost."""
+    servers = [Listed(f"s{n}", f"room-{n % 9}", up=n % 9 != lost_zone) for n in range(270)]
+    cells = [CellView(n, f"s{n}", True, 1, f"s{n}", state="serving", station=f"<b>Stop {n}") for n in range(270)]
+    for cell in cells[lost_zone::9]:
+        cell.state = cell.note = "serving away from its home"
+    return msgspec.json.encode(Surveyed([], cells, servers, {}, {}))
+
+
+def test_with_270_stations_it_shows_a_lost_zone_and_says_what_it_leaves_out(tmp_path, page):  # noqa: F811
+    with real_fleet(tmp_path) as fleet:
+        page.route("**/fleet", lambda route: route.fulfill(body=metro(lost_zone=4)))
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#zone-list li").first).to_have_text("room-4 0 of 30 up")
+        expect(page.locator("#cells-listed")).to_have_text("8 of 270 shown. 22 of the others are in trouble too.")
+        expect(page.locator("#cells a").first).to_have_text("<b>Stop 4, cell 4")
+        page.click("#all-cells")
+        expect(page.locator("#cells tr")).to_have_count(270)
+        page.fill("#station", "ROOM-4")
+        expect(page.locator("#cells .degraded")).to_have_count(30)
+        expect(page.locator("#cells tr")).to_have_count(30)
+        assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")

@@ -2,8 +2,11 @@
 
 import asyncio
 import json
+import shutil
 import subprocess
+import tempfile
 from importlib.resources import files
+from pathlib import Path
 
 import pytest
 from simulated import running
@@ -17,7 +20,7 @@ let now = 0;
 const asked = [];
 globalThis.location = { origin: "a", protocol: process.argv[2] };
 Object.defineProperty(globalThis, "performance", { value: { timeOrigin: 0, now: () => now * 1000 } });
-const { Watch } = await import(`data:text/javascript,${encodeURIComponent(readFileSync(process.argv[1], "utf8"))}`);
+const { Watch } = await import(process.argv[1]);
 let watch = new Watch();
 for (const step of JSON.parse(readFileSync(0, "utf8"))) {
   if (step === "reload") {
@@ -25,10 +28,10 @@ for (const step of JSON.parse(readFileSync(0, "utf8"))) {
     (watch = new Watch()).restore(JSON.parse(saved));
     continue;
   }
-  now = step[0].now;
+  now = step.now ?? step[0].now;
   globalThis.fetch = async (url) =>
     asked.push(url) && Response.json(step.find(({ status }) => url.startsWith(status.name)));
-  await watch.poll();
+  await watch.poll(null, step.unserved);
 }
 const waits = Object.fromEntries(watch.phones?.map(({ name, wait }) => [name, wait]) ?? []);
 const goodputs = watch.samples.map((sample) => sample.goodput_tokens_s);
@@ -37,27 +40,39 @@ console.log(JSON.stringify([{ goodputs, latest: watch.latest?.goodput_tokens_s ?
 
 
 def watched(steps, scheme="http:"):
-    """Each step is a reload, or the views of the servers that answer one poll. Gives the figures and the URLs asked."""
-    command = [need("node"), "--input-type=module", "-e", DRIVER, files("draftcell.server") / "page/watch.js", scheme]
-    return json.loads(subprocess.run(command, input=json.dumps(steps), text=True, stdout=subprocess.PIPE).stdout)
+    """Each step is a reload, the views of the servers that answer one poll, or the time of a poll that none answers.
+
+    Gives the figures and the URLs asked.
+    """
+    with tempfile.TemporaryDirectory() as folder:
+        page = shutil.copytree(files("draftcell.server") / "page", Path(folder) / "page")
+        (page / "package.json").write_text('{"type": "module"}')
+        command = [need("node"), "--input-type=module", "-e", DRIVER, page / "watch.js", scheme]
+        return json.loads(subprocess.run(command, input=json.dumps(steps), text=True, stdout=subprocess.PIPE).stdout)
 
 
 def shown(*steps):
     return watched(steps)[0]
 
 
-def view(name, now, epoch, samples=(), waits=(), role="primary", start=1, fleet="first"):
+def view(name, now, epoch, samples=(), waits=(), role="primary", start=1, fleet="first", waiting_for="", **more):
     """A sample is its time, epoch and goodput. A wait is the phone, its length and when it was seen."""
+    standing = {"cell": 0, "role": role, "epoch": epoch, "waiting_for": waiting_for}
+    standing["serving"] = role == "primary" and not waiting_for
     return {
         "now": now,
         "fleet": fleet,
         "cell": 0,
-        "status": {"name": name, "start": start, "cells": [{"cell": 0, "role": role, "epoch": epoch}]},
+        "status": {"name": name, "start": start, "cells": [standing]},
         "servers": {"a": "a", "b": "b"},
         "samples": [dict(zip(("at", "epoch", "goodput_tokens_s"), sample, strict=True)) for sample in samples],
         "events": [],
+        "takeovers": [],
+        "served_at": None if waiting_for else now,
+        "started_at": 0,
+        "under_way": [],
         "phones": [[phone, None, 0, 0, wait_s, role == "primary", at] for phone, wait_s, at in waits],
-    }
+    } | more
 
 
 @pytest.mark.parametrize("reloads", [[], ["reload"]])
@@ -118,8 +133,90 @@ def test_an_https_page_sends_its_token_to_no_plain_address(scheme, plain):
     assert watched([[named]], scheme)[1] == ["a/live", "https://b/live", *plain]
 
 
+LED = [view("a", 10, 1, waits=[("ann", 0.5, 10)])]
+
+
 @pytest.mark.parametrize(("waiting_for", "wait_s"), [("the record store", 5), ("", 0.5)])
 def test_time_with_no_primary_is_a_wait_if_a_standby_misses_it_too(waiting_for, wait_s):
-    led, dark = view("a", 10, 1, waits=[("ann", 0.5, 10)]), view("b", 15, 1, role="standby")
-    dark["status"]["cells"][0]["waiting_for"] = waiting_for
-    assert shown([led], [dark], [view("b", 16, 2, waits=[("ann", 0.1, 16)])])["waits"] == {"ann": wait_s}
+    dark = [[view("b", now, 1, role="standby", waiting_for=waiting_for)] for now in range(11, 16)]
+    assert shown(LED, *dark, [view("b", 16, 2, waits=[("ann", 0.1, 16)])])["waits"] == {"ann": wait_s}
+
+
+def orphaned(now, role="standby", name="b", **more):
+    return [view(name, now, 1, role=role, waiting_for="a second server", **more)]
+
+
+def silence(first, last, **more):
+    return [{"now": now, **more} for now in range(first, last + 1)]
+
+
+@pytest.mark.parametrize(
+    ("steps", "waits"),
+    [
+        pytest.param([orphaned(45, name="a", served_at=10, under_way=["bo"])], {"bo": 35}, id="a new tab"),
+        pytest.param([LED, orphaned(69, served_at=51, under_way=["bo"])], {"bo": 18}, id="a tab that was hidden"),
+        pytest.param([LED, orphaned(69, started_at=60, under_way=["bo"])], {"bo": 9}, id="hidden, and no witness"),
+        pytest.param([LED, *silence(11, 45)], {"ann": 35}, id="no server answers"),
+        pytest.param([LED, *silence(11, 20), "reload", orphaned(45, started_at=40)], {"ann": 35}, id="a power cut"),
+        pytest.param([LED, orphaned(11), orphaned(45, role="primary")], {"ann": 35}, id="an idle primary"),
+        pytest.param([LED, *silence(11, 44), [view("a", 45, 1)]], {}, id="only the browser was cut off"),
+        pytest.param([LED, *silence(11, 44, unserved=True), [view("a", 45, 2)]], {"ann": 34}, id="surveyed"),
+    ],
+)
+def test_an_outage_is_timed_from_the_last_service_that_anybody_saw(steps, waits):
+    assert shown(*steps)["waits"] == waits
+
+
+def sampled(sim, machine):
+    """A server's live figures, and a function that lets seconds pass."""
+    live = Live(machine.node)
+    live._time = sim.world.time
+
+    def watch(seconds):
+        for _ in range(seconds):
+            sim.run_for(1)
+            live.sample()
+        return live.view(0)
+
+    return watch
+
+
+@pytest.mark.parametrize(("fault", "survivor"), [("kill", 0), ("kill", 2), ("pause", 2)])
+def test_a_lone_server_knows_when_its_cell_stopped_and_who_was_in_mid_reply(fault, survivor):
+    async def check():
+        sim = running({"count": 3, "reply_tokens": 3000}, for_s=3)
+        others = sim.members()
+        watch = sampled(sim, others.pop(survivor))
+        riding = watch(4)
+        assert riding.under_way == []
+        for machine in others:
+            sim.faults.inject(fault, machine)
+        dark = watch(35)
+        assert dark.now - dark.served_at == pytest.approx(35, abs=0.6)
+        assert dark.under_way == ["0", "1", "2"]
+
+    asyncio.run(check())
+
+
+def test_a_recovery_is_listed_though_it_came_before_the_log_was_read():
+    async def reasons():
+        sim = running(for_s=3)
+        assert sampled(sim, sim.primary())(1).takeovers == []
+        sim.faults.inject("kill", sim.primary())
+        sim.run_for(5)
+        view = sampled(sim, sim.primary())(2)
+        return [(round(view.now - each.at), each.reason.partition(",")[0]) for each in view.takeovers]
+
+    assert asyncio.run(reasons()) == [(7, "s0 is lost")]
+
+
+def test_riders_with_no_first_token_are_listed_and_raise_no_alert_for_a_long_wait():
+    async def last_view():
+        sim = running({"count": 4, "reply_tokens": 3000}, max_batch=1, fixed_ms=900, for_s=3)
+        return sampled(sim, sim.primary())(8)
+
+    view = asyncio.run(last_view())
+    refused = [phone for phone in view.phones if phone.unanswered]
+    assert len(refused) == view.unanswered > 0
+    assert min(phone.wait_s for phone in refused) > 5
+    assert max(sample.wait_s for sample in view.samples) < 2

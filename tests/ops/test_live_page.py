@@ -14,6 +14,10 @@ from draftcell.settings import CellSettings, ModelSettings
 
 pytestmark = pytest.mark.cluster
 LONG_NAME = "rider-0f8fad5b-d9cb-469f-a165-70867728950e"
+NEXT_WAIT = """() => new Promise((done) => {
+    const tile = document.getElementById("wait");
+    new MutationObserver(() => done(parseFloat(tile.textContent))).observe(tile, { childList: true });
+})"""
 expect.set_options(timeout=30_000)
 
 
@@ -140,6 +144,26 @@ def test_a_tab_that_is_opened_after_an_outage_shows_its_wait(tmp_path, page):
         worst = page.locator("#waiting .down td").filter(has_text=" s")
         expect(worst).to_have_count(1)
         assert 3 < seconds(worst) < max(b - a for a, b in pairwise(times)) + 0.5
+
+
+def test_the_waits_are_the_phones_own_in_an_outage_after_a_reload_and_in_a_new_tab(tmp_path, page):
+    with real_fleet(tmp_path) as fleet, riders(fleet, ["ada"]) as times:
+        page.goto(at_localhost(fleet, "c"))
+        expect(page.locator("#health")).to_have_class("good")
+        until(lambda: page.locator("#goodput-plot polyline").count() and times[-1] > times[0] + 3)
+        for name in "ab":
+            fleet.kill(name)
+        until(lambda: time.monotonic() > times[-1] + 4)
+        page.reload()
+        fresh = page.context.browser.new_page()
+        fresh.goto(at_localhost(fleet, "c"))
+        for tab in page, fresh:
+            expect(tab.locator("#waiting tr")).to_contain_text(["in an outage"])
+            expect(tab.locator("#wait-plot .outage")).to_have_count(1)
+            shown_s = tab.evaluate(NEXT_WAIT)
+            assert shown_s == pytest.approx(time.monotonic() - times[-1], abs=1.5)  # a busy browser takes the half
+        fleet.start("b")
+        expect(page.locator("#failover")).to_contain_text("not served for")
 
 
 def test_a_server_that_alone_refuses_the_token_locks_nobody_out(tmp_path, page):

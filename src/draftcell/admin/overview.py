@@ -115,6 +115,9 @@ def _add_worst_concern(cell: CellView, servers: list[ServerView]) -> None:
     members = [server for server in servers if server.name == cell.primary or cell.cell in server.stands_by]
     found = [(c, server.name) for server in members for c in server.concerns if c.cell in (None, cell.cell)]
     found = [(concern, name) for concern, name in found if concern.cause != "standbys"]
+    if cell.state == "serving":  # so it has lost nothing by a dead server, which all of that one's neighbours miss
+        down = {server.name for server in servers if not server.up}
+        found = [(concern, name) for concern, name in found if not _misses(concern, down)]
     if cell.serving and found:
         worst, name = min(found, key=lambda pair: (pair[1] != cell.primary or not pair[0].outage, pair[0].rank))
         if worst.outage and name == cell.primary:
@@ -134,6 +137,10 @@ def _add_fatal_zones(
             cell.fatal_zones.update(fatal_zones(fleet, settings, reports[cell.cell][cell.primary], up))
 
 
+def _misses(concern: Concern, down: set[str]) -> bool:
+    return concern.cause == "peer" and concern.about in down
+
+
 def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[int, str]) -> Iterator[Finding]:
     """The worst first. What repeats another is left out: a dead server's neighbours all say that they miss it."""
     down, served = {each.name for each in servers if not each.up}, {cell.cell for cell in cells if cell.serving}
@@ -149,7 +156,7 @@ def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[
     ends = Counter(end for concern, name in told if concern.about for end in (name, concern.about))
     for concern, name in told:
         counted = concern.cause == "standbys" or (concern.cause == "waiting" and concern.cell not in served)
-        if (concern.text, name) in unsaid and not (counted or (concern.cause == "peer" and concern.about in down)):
+        if (concern.text, name) in unsaid and not (counted or _misses(concern, down)):
             # Of two servers that are at odds, the one that is so with more others is taken for the cause.
             blamed = concern.about if concern.about in down or ends[concern.about] >= max(ends[name], 1) else name
             yield Finding(ON, name, concern.text, blamed)

@@ -8,9 +8,16 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.origins import LOCAL_HOST
+from draftcell.settings import ServerSettings
 
 READERS: tuple[Audience, ...] = ("metrics", "admin")
 LOOPBACK = ("127.0.0.1", "localhost")
+
+
+def neighbours(node: Node) -> list[ServerSettings]:
+    """This server, and those that share a cell with it. Their live pages may call each other."""
+    names = {node.me.name, *(name for cell in node.cells.values() for name in cell.context.candidates)}
+    return [server for server in node.resources.fleet.servers if server.name in names]
 
 
 class Access:
@@ -64,9 +71,7 @@ class Access:
         return origin is not None and origin.partition("://")[2] != request.host and origin not in self._origins()
 
     def _origins(self) -> list[str]:
-        """The servers that share a cell with this one. Those on this machine also answer to its usual names."""
-        fleet = self._node.resources.fleet
-        names = {self._node.me.name, *(name for cell in self._node.cells.values() for name in cell.context.candidates)}
-        servers = [server for server in fleet.servers if server.name in names]
+        """The admin URLs of this server and its neighbours. Those on this machine also answer to its usual names."""
+        fleet, servers = self._node.resources.fleet, neighbours(self._node)
         servers += [replace(server, host=host) for server in servers if server.host in LOOPBACK for host in LOOPBACK]
         return list(dict.fromkeys(map(fleet.admin_url, servers)))

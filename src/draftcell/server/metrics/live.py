@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-import re
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -13,15 +13,18 @@ from draftcell.cell.cell import Cell
 from draftcell.cell.node import Node
 from draftcell.protocol.admin import ServerStatus
 from draftcell.protocol.limits import WHOLE_UPLINK
+from draftcell.replication.claims import FOUNDED
 from draftcell.replication.context import logger
 from draftcell.replication.primary import Primary
+from draftcell.server.admin_access import neighbours
 from draftcell.server.metrics.outages import Outages
+from draftcell.server.metrics.stalled import LastService, under_way
 
 SAMPLE_EVERY_S = 1.0
 PAUSED_S = 2 * SAMPLE_EVERY_S
 KEPT_SAMPLES = 120
 KEPT_EVENTS = 50
-TAKEOVER = re.compile(r"\S+, cell (\d+): primary in epoch (\d+): (.*)")
+KEPT_TAKEOVERS = 10
 RECENT_SAMPLES = 60  # so that a scrape each minute misses no long wait
 WORST_S = 30
 
@@ -55,17 +58,17 @@ class Phone(Struct, array_like=True):
     wait_s: float  # its longest in the last 30 s, counting one that is going on
     running: bool = True
     at: float = 0.0  # when that wait was seen
+    unanswered: bool = False  # it is waiting for a first token, with a seat or refused
 
 
 class Takeover(Struct):
-    cell: int
+    at: float
     reason: str
 
 
-class Event(Struct, omit_defaults=True):
+class Event(Struct):
     at: float
     text: str
-    took: Takeover | None = None
 
 
 class CacheUse(Struct):
@@ -88,6 +91,11 @@ class View(Struct):
     fleet: str = ""  # epochs and history mean nothing from one fleet to another
     unanswered: int = 0  # riders who wait for a first token
     unanswered_s: float = 0.0  # the longest of those waits, from the ask
+    takeovers: list[Takeover] = []  # the last times that this server became the cell's primary
+    served_at: float | None = None  # when this server last knew the cell to be served
+    started_at: float = 0.0  # it knows nothing of the time before this
+    under_way: list[str] = []  # the phones that were in mid-reply then, once that is over a second ago
+    neighbours: dict[str, str] = {}  # the admin URLs of all the servers that this one's page may call
 
 
 class Second(NamedTuple):
@@ -112,18 +120,16 @@ class Live(logging.Handler):
         self._node = node
         self._time = asyncio.get_running_loop().time
         self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
-        self._takeovers: dict[int, Event] = {}  # the last of each cell, which outlasts the other events
+        self._takeovers: defaultdict[int, deque[Takeover]] = defaultdict(lambda: deque(maxlen=KEPT_TAKEOVERS))
         self._seconds: dict[int, deque[Second]] = {}  # by cell: those in which it surely led, in any epoch
         self._terms: dict[int, Term] = {}
+        self._services: defaultdict[int, LastService] = defaultdict(LastService)
+        self._started_at = self._time()
         self.outages = Outages()
         self._sampled_at = self._steady_until = 0.0
 
     def emit(self, record: logging.LogRecord) -> None:
-        event = Event(self._time(), record.getMessage())
-        self._events.append(event)
-        if (found := TAKEOVER.fullmatch(event.text)) and found[2] != "1":
-            event.took = Takeover(int(found[1]), found[3])
-            self._takeovers[event.took.cell] = event
+        self._events.append(Event(self._time(), record.getMessage()))
 
     async def record(self) -> None:
         logger.addHandler(self)
@@ -142,15 +148,19 @@ class Live(logging.Handler):
         self._seconds = {number: self._seconds.get(number, deque(maxlen=KEPT_SAMPLES)) for number in cells}
         before, self._terms = self._terms, {}
         for number, cell in cells.items():
+            self._services[number].sample(cell, now)
             term, primary = before.get(number), cell.service.primary if cell.service else None
             if term is not None and term.primary is not primary:
                 self._seconds[number] += self._surely_led(cell, term)
                 term = None
             if primary is None:
                 continue
+            if term is None:
+                self._note_takeover(cell, primary)
             totals, waits_s = self._count(cell), _waits_s(cell)
             sample = self._sample(term, totals, waits_s) if term else None
-            waits_s |= {name: wait_s for name, wait_s in cell.meter.outage_s.items() if wait_s > waits_s.get(name, 0)}
+            # These two go only in the phones' own rows, since the sample's wait can raise an alert.
+            waits_s = _longest(waits_s, cell.meter.outage_s, _unanswered_s(cell))
             cell.meter.forget_worst()
             term = self._terms[number] = term or Term(primary, totals)
             term.totals = totals
@@ -177,6 +187,8 @@ class Live(logging.Handler):
         model = node.resources.model
         about = f"policy {fleet.control.policy}, model {model.name}, batches of {model.max_batch}"
         view = View(self._time(), node.status(), about, None, {}, [], [], list(self._events), None, node.fleet_id)
+        view.started_at = self._started_at
+        view.neighbours = {server.name: fleet.admin_url(server) for server in neighbours(node)}
         if cell is not None:
             record = cell.replica.record
             holders = filter(None, map(fleet.server, record.names if record else []))
@@ -187,15 +199,27 @@ class Live(logging.Handler):
             seconds = self._history(cell, leading)
             view.samples = [second.sample for second in seconds if second.sample]
             recent = [second for second in seconds if second.at > view.now - WORST_S]
-            view.phones = _phones(cell, [*recent, Second(view.now, _waits_s(cell), None)] if leading else recent)
-            unanswered_s = cell.meter.asks.waits_s(cell.context.clock.time()).values()
-            view.unanswered, view.unanswered_s = len(unanswered_s), max(unanswered_s, default=0.0)
-            if (takeover := self._takeovers.get(view.cell)) and takeover not in view.events:
-                view.events.insert(0, takeover)
+            unanswered_s = _unanswered_s(cell)
+            if leading:
+                recent.append(Second(view.now, _longest(_waits_s(cell), unanswered_s), None))
+            view.phones = _phones(cell, recent, unanswered_s)
+            view.unanswered, view.unanswered_s = len(unanswered_s), max(unanswered_s.values(), default=0.0)
+            self._services[view.cell].sample(cell, view.now)
+            view.served_at = self._services[view.cell].at
+            if not cell.serving and (view.served_at is None or view.served_at < view.now - SAMPLE_EVERY_S):
+                view.under_way = under_way(cell)
+            view.takeovers = list(self._takeovers[view.cell])
             if (prefill := node.resources.prefill).needed:
                 recovery_s = cell.service.guard.recovery_s if cell.service else None
                 view.cache = CacheUse(prefill.cache.held / prefill.cache.limit, recovery_s)
         return view
+
+    def _note_takeover(self, cell: Cell, primary: Primary) -> None:
+        """The log will not do for this, since a restarted server may recover a cell before its admin port opens."""
+        won_at, reason = primary.won
+        if reason != FOUNDED:
+            ago_s = cell.context.clock.time() - won_at
+            self._takeovers[cell.settings.id].append(Takeover(self._time() - ago_s, reason))
 
     def _history(self, cell: Cell, leading: bool) -> list[Second]:
         seconds, term = list(self._seconds.get(cell.settings.id, ())), self._terms.get(cell.settings.id)
@@ -246,7 +270,19 @@ def _waits_s(cell: Cell) -> dict[str, float]:
     return waits
 
 
-def _phones(cell: Cell, seconds: list[Second]) -> list[Phone]:
+def _unanswered_s(cell: Cell) -> dict[str, float]:
+    """How long each rider who lacks a first token has waited since she asked."""
+    return cell.meter.asks.waits_s(cell.context.clock.time())
+
+
+def _longest(*all_waits_s: dict[str, float]) -> dict[str, float]:
+    longest: dict[str, float] = {}
+    for waits_s in all_waits_s:
+        longest |= {name: wait_s for name, wait_s in waits_s.items() if wait_s >= longest.get(name, 0)}
+    return longest
+
+
+def _phones(cell: Cell, seconds: list[Second], unanswered: Container[str]) -> list[Phone]:
     longest: dict[str, tuple[float, float]] = {}
     for at, waits_s, _ in seconds:
         longest |= {name: (wait_s, at) for name, wait_s in waits_s.items() if (wait_s, at) > longest.get(name, (-1, 0))}
@@ -255,6 +291,7 @@ def _phones(cell: Cell, seconds: list[Second]) -> list[Phone]:
         scheduler, shares = cell.service.scheduler, cell.service.shares.shares
         agreement = scheduler.controller.estimates.crowd.agreement.round(3).tolist()
         for row in rows:
+            row.unanswered = row.name in unanswered
             row.share = shares.get(row.name, 0) / WHOLE_UPLINK
             if (seat := scheduler.seats.by_phone.get(row.name)) is not None and seat.running:
                 row.agreement, row.running = agreement[seat.number], True

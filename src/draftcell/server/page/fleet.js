@@ -16,14 +16,25 @@ export class Fleet {
   #askedAt = -Infinity;
   /** A server that stops keeps its call open, which must not hold up one to the next. */
   #asking = new Set();
+  #answered;
+  #turn = 0;
 
-  /** Causes, cells from the worst off, and servers' URLs. Nothing, unless it was heard lately. */
+  /** Causes, cells from the worst off, servers and their URLs. Nothing, unless it was heard lately. */
   get seen() {
     return clock() - this.#at < CURRENT_S ? this.#seen : undefined;
   }
 
-  async poll(sources, token) {
-    const [url] = [...sources].find(([, { up }]) => up) ?? [];
+  /** A server of the watched cell if one answers, or else the neighbour that answered last, or else each in turn. */
+  #choose({ sources, neighbours }) {
+    const [own] = [...sources].find(([, { up }]) => up) ?? [];
+    if (own) return own;
+    const others = neighbours.filter((url) => !sources.has(url));
+    if (others.includes(this.#answered) && clock() - this.#at < CURRENT_S / 2) return this.#answered;
+    return others[this.#turn++ % others.length];
+  }
+
+  async poll(watch, token) {
+    const url = this.#choose(watch);
     if (!url || this.#asking.has(url)) return;
     this.#asking.add(url);
     const askedAt = clock();
@@ -33,8 +44,10 @@ export class Fleet {
       if (!response.ok) return;
       const seen = await response.json();
       if (askedAt < this.#askedAt) return;
-      [this.#seen, this.#at, this.#askedAt] = [seen, clock(), askedAt];
+      [this.#seen, this.#at, this.#askedAt, this.#answered] = [seen, clock(), askedAt, url];
       this.#seen.cells.sort(worseOff);
+    } catch {
+      if (url === this.#answered) this.#answered = undefined;
     } finally {
       this.#asking.delete(url);
     }

@@ -1,5 +1,6 @@
 // Line and dot plots in SVG, with both axes drawn from round numbers.
 
+export const SHOWN_S = 120;
 const MARGIN = { left: 44, right: 14, top: 16, bottom: 34 };
 
 function shape(name, attributes, text = "") {
@@ -39,12 +40,19 @@ function frame(svg, xTicks, xName, most, limit) {
   return { x, y };
 }
 
-/** `points` are [seconds ago, value, epoch], with a line for each epoch. `marks` are [seconds ago, the new primary]. */
-export function overTime(svg, points, marks, least, limit) {
-  const recent = ([ago]) => ago <= 120;
-  const shown = points.filter(recent);
-  const most = Math.max(least, ...shown.map(([, value]) => value));
+/**
+ * Each of the `lines` is a list of [seconds ago, value]. `marks` are [seconds ago, the new primary], and `bands` are
+ * the start and end of each outage, in seconds ago.
+ */
+export function overTime(svg, lines, { marks, bands }, least, limit) {
+  const recent = ([ago]) => ago <= SHOWN_S;
+  const shown = lines.map((line) => line.filter(recent));
+  const most = Math.max(least, ...shown.flat().map(([, value]) => value));
   const { x, y } = frame(svg, [-120, -90, -60, -30, 0], "seconds ago", most, limit);
+  for (const [start, end] of bands.filter(([, end]) => end < SHOWN_S)) {
+    const left = x(-Math.min(start, SHOWN_S));
+    svg.append(shape("rect", { class: "outage", x: left, width: x(-end) - left, y: MARGIN.top, height: y(0) - MARGIN.top }));
+  }
   let namedAt = -Infinity;
   for (const [ago, name] of marks.filter(recent)) {
     svg.append(shape("line", { class: "mark", x1: x(-ago), x2: x(-ago), y1: MARGIN.top - 3, y2: y(0) }));
@@ -52,10 +60,7 @@ export function overTime(svg, points, marks, least, limit) {
     namedAt = x(-ago);
     svg.append(shape("text", { class: "mark", x: namedAt, y: MARGIN.top - 6, "text-anchor": "middle" }, name));
   }
-  for (const epoch of new Set(shown.map((point) => point[2]))) {
-    const line = shown.filter((point) => point[2] === epoch).map(([ago, value]) => `${x(-ago)},${y(value)}`);
-    svg.append(shape("polyline", { points: line.join(" ") }));
-  }
+  for (const line of shown) svg.append(shape("polyline", { points: line.map(([ago, value]) => `${x(-ago)},${y(value)}`).join(" ") }));
 }
 
 /** `points` are [agreement from 0 to 1, value, the phone's name]. */

@@ -1,5 +1,7 @@
 // Follows one cell across its servers, so that the page carries on when the server that it came from dies.
 
+import { Outages } from "./outages.js";
+
 const WITHIN_MS = 900;
 const KEPT_S = 120;
 const WORST_S = 30;
@@ -7,6 +9,10 @@ const CURRENT_S = 2; // a server takes a sample each second
 
 export const clock = () => (performance.timeOrigin + performance.now()) / 1000;
 const isRecent = ({ at }) => at > clock() - WORST_S;
+const phoneOf = ([name, agreement, length, share, wait, running, at, unanswered]) => ({ name, agreement, length, share, wait, running, at, unanswered });
+
+/** Behind a proxy that ends TLS, servers name their plain addresses, and the token must not go there. */
+const isSafe = (url) => url.startsWith("https:") || location.protocol !== "https:";
 
 export class Watch {
   cell = null;
@@ -14,24 +20,27 @@ export class Watch {
   fleet = null;
   /** For each admin URL: the last answer, whether the last call was answered, and what turns its clock into ours. */
   sources = new Map([[location.origin, {}]]);
-  /** The phones that were in mid-reply when a primary was last seen, and their wait in the last time with none. */
-  #led = { at: 0, names: [] };
-  #outage = { at: -Infinity, names: [] };
+  outages = new Outages();
 
   /** What `restore` needs after a reload. Servers forget what they did before a restart, so the tab keeps it. */
   save() {
     const sources = [...this.sources].filter(([, { samples }]) => samples);
-    const past = ({ view: { status }, samples, events, phones }) => ({ view: { status }, name: status.name, samples, events, phones });
-    return { cell: this.cell, fleet: this.fleet, led: this.#led, sources: sources.map(([url, source]) => [url, { ...past(source), before: source.before }]) };
+    const past = ({ view: { status, neighbours }, samples, events, takeovers, phones, before }) =>
+      ({ view: { status, neighbours }, name: status.name, samples, events, takeovers, phones, before });
+    return { cell: this.cell, fleet: this.fleet, outages: this.outages, sources: sources.map(([url, source]) => [url, past(source)]) };
   }
 
-  restore({ cell, fleet, led = this.#led, sources }) {
-    [this.cell, this.fleet, this.#led] = [cell, fleet, led];
+  restore({ cell, fleet, outages, sources }) {
+    [this.cell, this.fleet] = [cell, fleet];
+    Object.assign(this.outages, outages);
     for (const [url, source] of sources) this.sources.set(url, source);
   }
 
-  /** Asks every known server, and then those that they name. Returns false if one of them wants a token, or a better one. */
-  async poll(token) {
+  /**
+   * Asks every known server, and then those that they name. Returns false if one of them wants a token, or a better one.
+   * `unserved` is the word of a server elsewhere in the fleet that the cell is not served.
+   */
+  async poll(token, unserved = false) {
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const query = this.cell === null ? "" : `?cell=${this.cell}`;
     let denied = false;
@@ -47,18 +56,26 @@ export class Watch {
     };
     await Promise.all([...this.sources].map(ask));
     await Promise.all([...this.sources].filter(([, source]) => source.up === undefined).map(ask));
-    this.fleet = [...this.sources.values()].find(({ up, view }) => up && view.fleet)?.view.fleet ?? this.fleet;
-    this.#timeOutage();
+    const fleet = [...this.sources.values()].find(({ up, view }) => up && view.fleet)?.view.fleet ?? this.fleet;
+    if (fleet !== this.fleet) [this.fleet, this.outages] = [fleet, new Outages()];
+    this.#timeOutage(unserved);
     return !denied;
   }
 
-  /** No server times a wait while none leads. Another server must agree, since only this browser may be cut off. */
-  #timeOutage() {
-    if (this.primary) {
-      this.#led = { at: clock(), names: this.phones.filter(({ running }) => running).map(({ name }) => name) };
-    } else if (this.servers.some(({ standing }) => standing?.waiting_for)) {
-      this.#outage = { at: clock(), names: this.#led.names, wait: clock() - this.#led.at, fleet: this.fleet };
+  #timeOutage(unserved) {
+    const servedAt = ({ view, offset }) => (view.served_at === null ? null : view.served_at + offset);
+    const { primary } = this;
+    if (primary?.standing.serving) {
+      const running = primary.view.phones.map(phoneOf).filter(({ running }) => running);
+      return this.outages.served(clock(), servedAt(primary) ?? clock(), running.map(({ name }) => name));
     }
+    const holders = this.servers.filter(({ standing }) => standing);
+    const reports = holders.map((server) => ({
+      servedAt: servedAt(server),
+      startedAt: server.view.started_at + server.offset,
+      names: server.view.under_way,
+    }));
+    this.outages.unserved(clock(), reports, unserved || holders.some(({ standing }) => standing.waiting_for));
   }
 
   #take(source, view) {
@@ -67,34 +84,34 @@ export class Watch {
     const local = (item) => ({ ...item, at: item.at + source.offset, server: view.status.name, fleet: view.fleet });
     // A restarted server has forgotten what it did, so keep what was seen of its last life.
     if (source.samples && source.view.status.start !== view.status.start) {
-      source.before = { samples: source.samples.slice(-KEPT_S), events: source.events.slice(-KEPT_S), phones: source.phones };
+      source.before = { samples: source.samples.slice(-KEPT_S), events: source.events.slice(-KEPT_S), takeovers: source.takeovers?.slice(-KEPT_S), phones: source.phones };
     }
     source.view = view;
-    source.samples = [...(source.before?.samples ?? []), ...view.samples.map(local)];
-    source.events = [...(source.before?.events ?? []), ...view.events.map(local)];
-    const phones = view.phones.map(([name, agreement, length, share, wait, running = true, at = view.now]) =>
-      local({ name, agreement, length, share, wait, running, at }),
-    );
-    source.phones = [...(source.before?.phones ?? []).filter(isRecent), ...phones];
+    for (const kind of ["samples", "events", "takeovers"]) source[kind] = [...(source.before?.[kind] ?? []), ...view[kind].map(local)];
+    source.phones = [...(source.before?.phones ?? []).filter(isRecent), ...view.phones.map(phoneOf).map(local)];
     this.cell ??= view.cell;
     for (const [name, url] of Object.entries(view.servers)) this.meet(name, url);
   }
 
   meet(name, url) {
     const names = [...this.sources.values()].map((known) => known.view?.status.name);
-    // Behind a proxy that ends TLS, servers name their plain addresses, and the token must not go there.
-    const safe = url.startsWith("https:") || location.protocol !== "https:";
-    if (safe && !names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
+    if (isSafe(url) && !names.includes(name) && !this.sources.has(url)) this.sources.set(url, { name });
+  }
+
+  /** The URLs of all the servers that this page may call, whether or not they hold its cell. */
+  get neighbours() {
+    return Object.values(this.sources.get(location.origin).view?.neighbours ?? {}).filter(isSafe);
   }
 
   /** Each server, with what it says of the cell. */
   get servers() {
     return [...this.sources.values()]
       .filter((source) => source.up !== undefined && (source.view || source.name))
-      .map(({ name, view, up }) => ({
+      .map(({ name, view, up, offset }) => ({
         name: view?.status.name ?? name,
         up,
         view,
+        offset,
         standing: up && view.fleet === this.fleet ? view.status.cells.find(({ cell }) => cell === this.cell) : undefined,
       }))
       .sort((one, other) => one.name.localeCompare(other.name));
@@ -122,19 +139,21 @@ export class Watch {
   /** Each phone as the primary has it, with its longest recent wait under any primary. */
   get phones() {
     const { primary } = this;
-    const seated = new Map(primary?.view.phones.map(([name, agreement, length, share, , running = true]) => [name, { agreement, length, share, running }]));
+    const seated = new Map(primary?.view.phones.map(phoneOf).map((phone) => [phone.name, phone]));
     // A deposed primary that is cut off sees waits that no phone has.
     const deposed = this.servers.filter(({ name, standing }) => standing?.role === "primary" && name !== primary.name);
     const waits = new Map();
     for (const { name, wait, server, running } of this.merged("phones").filter(isRecent)) {
       if (!(running && deposed.some(({ name }) => name === server))) waits.set(name, Math.max(wait, waits.get(name) ?? 0));
     }
-    const stalled = new Set(isRecent(this.#outage) && this.#outage.fleet === this.fleet ? this.#outage.names : []);
-    for (const name of stalled) waits.set(name, Math.max(this.#outage.wait, waits.get(name) ?? 0));
-    return [...waits].map(([name, wait]) => ({ name, wait, agreement: null, running: !primary && stalled.has(name), ...seated.get(name) }));
+    for (const { from, to, names } of this.outages.all.filter(({ to }) => isRecent({ at: to }))) {
+      for (const name of names) waits.set(name, Math.max(to - from, waits.get(name) ?? 0));
+    }
+    const stalled = new Set(this.outages.present?.names);
+    return [...waits].map(([name, wait]) => ({ agreement: null, ...seated.get(name), name, wait, stalled: stalled.has(name) }));
   }
 
-  /** The samples, events or phones of all servers, oldest first. */
+  /** The samples, events, takeovers or phones of all servers, oldest first. */
   merged(kind) {
     const items = [...this.sources.values()].flatMap((source) => source[kind] ?? []);
     return items.filter((item) => item.fleet === this.fleet).sort((one, other) => one.at - other.at);
