@@ -28,6 +28,18 @@ groups:
         annotations:
           summary: "Cell {{ $labels.cell }} went unserved for more than the promised 5 s. Read its new primary's log."
 
+      - alert: DraftcellRidersLate
+        expr: >
+          max by (cell) (draftcell_late_riders / draftcell_riders) >= 0.1
+          and max by (cell) (draftcell_late_riders) >= 5
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the riders of cell {{ $labels.cell }} are not on time. Its limit is
+            {{ with printf "topk(1, sum by (limit) (sum_over_time(draftcell_limit{cell='%s'}[2m])))" $labels.cell | query -}}
+            {{ . | first | label "limit" }}{{ end }}.
+
       - alert: DraftcellTextsDiffer
         expr: draftcell_concern{cause="texts"} == 1
         labels: { severity: page }

@@ -12,6 +12,7 @@ from real_fleet import real_fleet, until
 
 from draftcell.cli.drain import _drain
 from draftcell.client import Request
+from draftcell.engine.limits import Limit
 from draftcell.settings import CellSettings
 
 pytestmark = pytest.mark.cluster
@@ -40,7 +41,9 @@ def test_drain_undo_and_reload(tmp_path):
     with real_fleet(tmp_path, secure=True) as fleet:
         table, epoch = fleet.run("status"), str(fleet.cell("a")["epoch"])
         assert table.returncode == 0
-        assert table.stdout.splitlines()[1].split() == ["0", "a", "b", "c", epoch, "0", "0", "-", "-", "serving"]
+        *row, seats_left, limit, state = table.stdout.splitlines()[1].split()
+        assert (row, state) == (["0", "a", "b", "c", epoch, "0", "0", "-", "-", "-"], "serving")
+        assert int(seats_left.replace(",", "")) > 0 and limit.upper() in Limit.__members__
 
         assert "safe to stop" in fleet.run("drain", "a").stdout
         seen = json.loads(fleet.run("status", "--json").stdout)

@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from real_fleet import real_fleet, riders
 
 from draftcell.admin.overview import CellView
+from draftcell.protocol.admin import Ridership
 from draftcell.server.metrics.survey import Listed, Surveyed
 from draftcell.settings import CellSettings
 
@@ -104,11 +105,14 @@ def test_the_page_finds_a_neighbour_when_all_of_its_cells_servers_die(tmp_path, 
 
 
 def metro(lost_zone):
-    """What a survey would give for 270 stations in nine zones, of which one is lost."""
+    """What a survey would give for 270 stations in nine zones, of which one is lost. One cell is full."""
     servers = [Listed(f"s{n}", f"room-{n % 9}", up=n % 9 != lost_zone) for n in range(270)]
     cells = [CellView(n, f"s{n}", True, 1, f"s{n}", state="serving", station=f"<b>Stop {n}") for n in range(270)]
     for cell in cells[lost_zone::9]:
         cell.state = cell.note = "serving away from its home"
+    for cell in cells:
+        cell.ridership = Ridership(10, 0, 500, "turns")
+    cells[200].ridership = Ridership(310, 30, 0, "cache", "the verifier's cache has no room for this session yet")
     return msgspec.json.encode(Surveyed([], cells, servers, {}, {}))
 
 
@@ -117,8 +121,9 @@ def test_with_270_stations_it_shows_a_lost_zone_and_says_what_it_leaves_out(tmp_
         page.route("**/fleet", lambda route: route.fulfill(body=metro(lost_zone=4)))
         page.goto(at_localhost(fleet, "a"))
         expect(page.locator("#zone-list li").first).to_have_text("room-4 0 of 30 up")
-        expect(page.locator("#cells-listed")).to_have_text("8 of 270 shown. 22 of the others are in trouble too.")
-        expect(page.locator("#cells a").first).to_have_text("<b>Stop 4, cell 4")
+        expect(page.locator("#cells-listed")).to_have_text("8 of 270 shown. 23 of the others are in trouble too.")
+        expect(page.locator("#cells tr").first).to_contain_text("<b>Stop 200, cell 200room-2refusing riders90%0cache")
+        expect(page.locator("#fleet-lead dd:first-of-type")).to_have_text(["99%", "0", "cache"])
         page.click("#all-cells")
         expect(page.locator("#cells tr")).to_have_count(270)
         page.fill("#station", "ROOM-4")

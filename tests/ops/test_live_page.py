@@ -5,11 +5,13 @@ import time
 from itertools import pairwise
 
 import pytest
+from fuzz.sockets import phone_link
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 from real_fleet import real_fleet, riders, until
 from tools import need
 
+from draftcell.protocol.phone import Ask, Request
 from draftcell.settings import CellSettings, ModelSettings
 
 pytestmark = pytest.mark.cluster
@@ -164,6 +166,22 @@ def test_the_waits_are_the_phones_own_in_an_outage_after_a_reload_and_in_a_new_t
             assert shown_s == pytest.approx(time.monotonic() - times[-1], abs=1.5)  # a busy browser takes the half
         fleet.start("b")
         expect(page.locator("#failover")).to_contain_text("not served for")
+
+
+def test_a_full_cell_shows_its_limit_and_lists_the_riders_whom_it_refuses(tmp_path, page):
+    with real_fleet(tmp_path, model=ModelSettings(max_batch=1, fixed_ms=900)) as fleet, riders(fleet, ["ada"]):
+        page.goto(at_localhost(fleet, "a"))
+        expect(page.locator("#seats-left-detail")).to_have_text("1 taken")
+        with phone_link(fleet, "bo") as link:
+
+            def refused_and_listed():
+                link.say(Ask(1, Request("Next train?", 1, 10)))
+                page.wait_for_timeout(1000)
+                return "no first token yet" in page.inner_text("#waiting") and page.inner_text("#on-time") == "0%"
+
+            until(lambda: refused_and_listed() and page.inner_text("#on-time-detail").startswith("2 of 2 late"))
+            expect(page.locator("#limit-detail")).to_contain_text("Refusing riders")
+            expect(page.locator("#seats-left")).to_have_text("0")
 
 
 def test_a_server_that_alone_refuses_the_token_locks_nobody_out(tmp_path, page):

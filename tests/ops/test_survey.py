@@ -9,7 +9,7 @@ import pytest
 from draftcell.admin.client import AdminClient, AdminError
 from draftcell.admin.overview import overview
 from draftcell.net.credentials import Credentials
-from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
+from draftcell.protocol.admin import CellStatus, Concern, Ridership, ServerStatus
 from draftcell.server.metrics.survey import Survey
 from draftcell.settings import CellSettings, Fleet, ServerSettings
 
@@ -31,6 +31,24 @@ def test_a_dead_server_troubles_only_the_cells_that_needed_it(missed, note):
     seen = overview(FLEET, answers(concerns=[Concern("peer", f"{missed} cannot be reached", about=missed)]))
     assert seen.cells[0].note == note
     assert "no answer from d" in seen.causes[0]
+
+
+@pytest.mark.parametrize(
+    ("ridership", "said"),
+    [
+        (Ridership(200, 120, 0, "cache", "no room"), "120 of 200 in the last 30 s, and the limit is cache"),
+        (
+            Ridership(50, 5, 9, "cpu"),
+            "5 of 50 in the last 30 s, though nobody is being refused; the nearest limit is cpu",
+        ),
+        (Ridership(200, 19, 0, "cache", "no room"), None),
+        (Ridership(4, 4, 9, "turns"), None),
+    ],
+)
+def test_status_says_when_many_riders_are_late_and_which_limit_holds_them(ridership, said):
+    told = answers()
+    told["a"].cells[0].ridership = ridership
+    assert overview(FLEET, told).causes[1:] == ([f"riders of cell 0 are late: {said}"] if said else [])
 
 
 @pytest.mark.parametrize("served_again", [True, False])

@@ -8,7 +8,8 @@ from typing import NamedTuple
 MOST_NAMED, MOST_A_LINE = 12, 4
 NO_ANSWER, NOT_SERVED, ON, BUSY = "no answer from {}", "cell {} is not served", "on {}", "{}"
 EXPOSED = "cell {} would stop"
-PLURALS = {NOT_SERVED: "cells {} are not served", EXPOSED: "cells {} would stop"}
+LATE = "riders of cell {} are late"
+PLURALS = {NOT_SERVED: "cells {} are not served", EXPOSED: "cells {} would stop", LATE: "riders of cells {} are late"}
 FIGURE = re.compile(r"(?<![^ (])\d[\d.]*(?![\w-])")
 
 

@@ -5,12 +5,14 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
-from draftcell.admin.causes import BUSY, EXPOSED, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
+from draftcell.admin.causes import BUSY, EXPOSED, LATE, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
 from draftcell.admin.client import AdminError
 from draftcell.admin.exposure import fatal_zones, zone_of_all_verifiers
-from draftcell.protocol.admin import CellStatus, Concern, ServerStatus
+from draftcell.protocol.admin import CellStatus, Concern, Ridership, ServerStatus
 from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet
+
+MANY_LATE, LATE_PART = 5, 0.1  # fewer may only have weak signals. deploy/alerts.yml has the same two.
 
 
 class CellView(Struct):
@@ -33,6 +35,8 @@ class CellView(Struct):
     station: str = ""
     site_disk: str = ""
     fatal_zones: dict[str, str] = {}  # those whose loss would stop it, each with the reason
+    ridership: Ridership | None = None
+    late: bool = False  # so many of its riders are that an operator should know
 
 
 class ServerView(Struct):
@@ -94,6 +98,8 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     view.serving, view.standbys, view.phones, view.sessions = lead.serving, lead.standbys, lead.phones, lead.sessions
     view.goodput_tokens_s, view.floor_tokens_s = round(lead.goodput_tokens_s, 1), lead.floor_tokens_s
     view.median_tokens_s, view.slowest_5_percent_tokens_s = lead.median_tokens_s, lead.slowest_5_percent_tokens_s
+    if ridership := lead.ridership:
+        view.ridership, view.late = ridership, ridership.late_riders >= max(MANY_LATE, LATE_PART * ridership.riders)
     if not lead.serving:
         view.note = f"waiting for {lead.waiting_for}"
     elif lead.missing:
@@ -137,6 +143,13 @@ def _add_fatal_zones(
             cell.fatal_zones.update(fatal_zones(fleet, settings, reports[cell.cell][cell.primary], up))
 
 
+def _lateness(ridership: Ridership) -> str:
+    counted = f"{ridership.late_riders} of {ridership.riders} in the last 30 s"
+    if ridership.refusal:
+        return f"{counted}, and the limit is {ridership.limit}"
+    return f"{counted}, though nobody is being refused; the nearest limit is {ridership.limit}"
+
+
 def _misses(concern: Concern, down: set[str]) -> bool:
     return concern.cause == "peer" and concern.about in down
 
@@ -153,6 +166,9 @@ def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[
         where = f"on {name}, " if cell.note.startswith("not served: ") else ""
         unsaid.discard((why, name))
         yield Finding(NOT_SERVED, str(cell.cell), where + why, name)
+    late = [(cell, cell.ridership) for cell in cells if cell.late and cell.ridership]
+    for cell, ridership in sorted(late, key=lambda pair: pair[1].late_riders, reverse=True):
+        yield Finding(LATE, str(cell.cell), _lateness(ridership), cell.primary or "")
     ends = Counter(end for concern, name in told if concern.about for end in (name, concern.about))
     for concern, name in told:
         counted = concern.cause == "standbys" or (concern.cause == "waiting" and concern.cell not in served)

@@ -11,6 +11,7 @@ from draftcell.cell.handover import reach, riders, rule
 from draftcell.cell.handover.handover import SWAMPED, UNREACHED, UNSHAPED
 from draftcell.cell.handover.lag import Delays
 from draftcell.cell.relay import Relay, RelayedPhones
+from draftcell.cell.ridership import ridership_of
 from draftcell.cell.service import Resources, Service
 from draftcell.control.estimates.cpu import ARRIVAL, ResumeCost
 from draftcell.engine.lending.placement import Cached
@@ -217,6 +218,7 @@ class Cell:
             site_alone=self.standbys_wanted > 1 and record is not None and standbys == list(record.site[1:]) != [],
             median_tokens_s=median,
             slowest_5_percent_tokens_s=slowest,
+            ridership=ridership_of(service, self.context.clock.time()) if service and self.serving else None,
             reserve=record.reserve.name if record and record.reserve else None,
         )
 

@@ -21,6 +21,7 @@ from draftcell.engine.lending.guard import Guard
 from draftcell.engine.lending.helpers import Helper, Helpers, pool
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.placement import Placement
+from draftcell.engine.limits import Limit
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
@@ -164,7 +165,7 @@ class Service:
         )
         loads = self._seats_elsewhere, lambda: resources.lender.hosted, lambda: placement.borrowed * self.guard.roomy
         placement.full = lambda: self.guard.roomy and placement.at_home >= capacity.sessions(resources.cost)
-        room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
+        self._room = room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self._heirs_cpu, self._heirs_at = room.heirs, -inf
         self.engines = engines.Engines(table, placement, self.helpers, self._among_engines)
         self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
@@ -234,6 +235,11 @@ class Service:
         lengths = {number: len(seat.session.tokens) for number, seat in seats if seat.running and seat.session}
         rates = sorted(self.scheduler.meter.rates(lengths, self._context.clock.time()))
         return (round(median(rates), 1), round(rates[len(rates) // 20], 1)) if rates else (None, None)
+
+    def seats_left(self) -> tuple[int, Limit]:
+        """How many more newcomers it would seat, and the limit that would then refuse the next."""
+        most = self._room.for_new()
+        return max(most - len(self.scheduler.seats), 0), self._room.limit(most)
 
     def relayed(self) -> dict[str, str]:
         """The phones whose replies go through a standby, each with that standby."""

@@ -14,8 +14,8 @@ from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, 
 from draftcell.editions.current import current_fleet
 from draftcell.settings import Fleet, edition_number
 
-FIGURES = ("epoch", "phones", "tokens/s", "median", "slowest 5%")
-COLUMNS = ("cell", "primary", "standbys", *FIGURES, "state")
+FIGURES = ("epoch", "phones", "tokens/s", "median", "slowest 5%", "on time", "seats left")
+COLUMNS = ("cell", "primary", "standbys", *FIGURES, "limit", "state")
 
 
 def status(
@@ -25,7 +25,7 @@ def status(
     json: bool = False,
     timeout_s: Seconds | None = None,
 ) -> None:
-    """Show what is wrong, and then every cell's primary, standbys, phones, goodput and riders' rates.
+    """Show what is wrong, and then every cell's primary, standbys, phones, rates, riders on time and seats left.
 
     In a fleet with zones, it also names each zone whose loss would stop a cell. That does not change the exit code.
 
@@ -71,6 +71,14 @@ async def _look(fleet: Fleet, timeout_s: float | None) -> Overview:
         return overview(fleet, await admin.statuses(fleet.servers, timeout_s or STATUS_WITHIN_S))
 
 
+def _ridership(cell: CellView) -> tuple[str, str, str]:
+    """The part of its riders who are on time, its seats left, and its limit."""
+    if (ridership := cell.ridership) is None:
+        return "-", "-", "-"
+    on_time = f"{100 * (ridership.riders - ridership.late_riders) // ridership.riders}%" if ridership.riders else "-"
+    return on_time, f"{ridership.seats_left:,}", ridership.limit
+
+
 def _show(seen: Overview) -> None:
     console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
     if seen.causes:
@@ -90,14 +98,14 @@ def _show(seen: Overview) -> None:
 
 def _row(cell: CellView) -> tuple[str, ...]:
     rates = ("-" if each is None else f"{each:.1f}" for each in (cell.median_tokens_s, cell.slowest_5_percent_tokens_s))
-    figures = str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", *rates
+    figures = str(cell.epoch), f"{cell.phones:,}", f"{cell.goodput_tokens_s:,.0f}", *rates, *_ridership(cell)
     return str(cell.cell), cell.primary or "-", " ".join(cell.standbys) or "-", *figures, cell.state
 
 
 def _colour(cell: CellView) -> str | None:
     if not cell.serving:
         return "red"
-    return None if cell.state == "serving" else "yellow"
+    return None if cell.state == "serving" and not cell.late else "yellow"
 
 
 def _aligned(rows: list[tuple[str, ...]]) -> list[str]:

@@ -9,6 +9,7 @@ from math import inf
 from draftcell.control.base import Outcome
 from draftcell.engine.asks import Asks
 from draftcell.engine.limits import FULL, Limit
+from draftcell.engine.readers import TOKEN_S, Readers
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.protocol.phone import Finish
@@ -73,7 +74,8 @@ class CellMeter:
         self.finishes = Counter({"stop": 0, "length": 0})
         self.waits = Histogram(WAITS_S)
         self.first_tokens = Histogram(FIRST_TOKENS_S)
-        self.asks = Asks()
+        self.readers = Readers(clock)
+        self.asks = Asks(self.readers.gave_up)
         self.replies = Histogram(REPLIES_S)
         self.reply_tokens = Histogram(TOKENS)
         self.saves = Histogram(STEPS_S)
@@ -97,6 +99,7 @@ class CellMeter:
         self.served_at[seat], self.length[seat], self._noted_s[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
         self._began[seat] = now, position
+        self.readers.started(seat, self.asks.since(self.phones[seat], now))
         if not position:
             self._shut.clear()
 
@@ -109,6 +112,7 @@ class CellMeter:
         """A wait counts even if it ends with no ack, as when the phone resumes after a stall."""
         phone = self.phones[seat]
         self.worst_s[phone] = max(self.worst_s.get(phone, 0.0), now - self.served_at[seat])
+        self.readers.ended(seat, phone, now)
 
     def refused(self, reason: str) -> None:
         full = reason.startswith(FULL)
@@ -135,6 +139,7 @@ class CellMeter:
     def finished(self, seat: int, now: float, finish: Finish, tokens: int) -> None:
         self.finishes["length" if finish == Finish.LENGTH else "stop"] += 1
         self.reply_tokens.add(tokens)
+        self.readers.ended(seat, self.phones[seat], now)
         if (asked_at := self._asked_at[seat]) is not None:
             self.replies.add(now - asked_at)
 
@@ -142,6 +147,7 @@ class CellMeter:
         """The batch is saved, and its acks have gone out. Returns how long the save held them."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
         noted_s, phones, waits, firsts = self._noted_s, self.phones, [], []
+        due_at, late_at = self.readers.due_at, self.readers.late_at
         tokens = drafts = drafted = 0
         for outcome in outcomes:
             seat, checked = outcome.seat, outcome.checked
@@ -153,6 +159,9 @@ class CellMeter:
                 self.worst_s[phones[seat]] = max(wait_s, self.worst_s.get(phones[seat], 0.0))
             if since == asked_at[seat]:
                 firsts.append(max(wait_s, self.asks.answered(phones[seat], now)))
+            if now > due_at[seat]:
+                late_at[phones[seat]] = now
+            due_at[seat] += outcome.gained * TOKEN_S
             length[seat] += (checked - length[seat]) * LENGTH_FADE
             tokens += outcome.gained
             if checked:
@@ -176,7 +185,8 @@ class CellMeter:
     def deposed(self) -> None:
         self._doubtful.clear()
         self._shut.clear()
-        self.asks = Asks()
+        self.readers = Readers(self._clock)
+        self.asks = Asks(self.readers.gave_up)
         self.forget_worst()
 
     def forget_worst(self) -> None:

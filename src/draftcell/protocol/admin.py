@@ -39,6 +39,16 @@ class Concern(Struct, frozen=True):
             force_setattr(self, "rank", CAUSES.index(self.cause))
 
 
+class Ridership(Struct):
+    """How a cell's riders fare, and how many more it would take."""
+
+    riders: int  # who had a reply, or were late for one, in the last 30 s
+    late_riders: int  # those of them who were kept waiting in that time (`engine.readers`)
+    seats_left: int  # for newcomers; 0 while it is refusing them
+    limit: str  # the test of admission that is refusing them, or else the one that leaves those seats
+    refusal: str = ""  # what they are being told, if they are
+
+
 class CellStatus(Struct):
     cell: int
     role: Role
@@ -58,6 +68,7 @@ class CellStatus(Struct):
     site_alone: bool = False  # no server elsewhere is in step, as when the backhaul is cut; only from a primary
     median_tokens_s: float | None = None  # that the replies under way have really had, if there are any
     slowest_5_percent_tokens_s: float | None = None
+    ridership: Ridership | None = None  # only from a primary that is serving
     reserve: str | None = None  # by the cell's record
 
 

@@ -52,6 +52,10 @@ HELP = {
     "slowest_tokens_per_second": "The rate that the slowest 5% of the replies under way do not exceed.",
     "guessed_tokens_per_turn": "Tokens that the server's own guesses would add to a turn. 0 while they do not pay.",
     "seats": "Phones that hold a seat.",
+    "seats_left": "Newcomers that the cell would still seat. 0 while it is refusing them.",
+    "limit": "1 for the test of admission that is refusing newcomers, or else the one that sets the seats left.",
+    "riders": "Riders who had a reply, or were late for one, in the last 30 s. Refused ones count.",
+    "late_riders": "Those of them who were kept waiting. Token n is due 2 + n / 5 s after the first ask.",
     "num_requests_running": "Sessions that are being given turns.",
     "num_requests_waiting": "Sessions that have a seat, and wait for a share or for their prompt's prefill.",
     "generation_tokens_total": "Tokens acknowledged. Its rate is goodput.",
@@ -149,6 +153,11 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
     if status.role == "primary" and cell.settings.site_disk:
         yield "site_disk_in_step", labels, status.site_disk in status.standbys
         yield "site_alone", labels, status.site_alone
+    if ridership := status.ridership:
+        yield "riders", labels, ridership.riders
+        yield "late_riders", labels, ridership.late_riders
+        yield "seats_left", labels, ridership.seats_left
+        yield "limit", labels | {"limit": ridership.limit}, 1
     for name in status.missing:
         yield "missing_server", labels | {"missing": name}, 1
 

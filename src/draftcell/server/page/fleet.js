@@ -6,9 +6,24 @@ const WITHIN_MS = 25_000;
 const CURRENT_S = 10;
 
 const slowest = (cell) => cell.slowest_5_percent_tokens_s ?? Number.MAX_VALUE;
-// From the worst: not served, in doubt, short of standbys, away from home, and anything else that has a note.
-const soundness = ({ serving, missing, state, note }) => [!serving, missing.length > 0, / standbys$| alone$/.test(state), state !== "serving", note !== "", true].indexOf(true);
-const worseOff = (one, other) => soundness(one) - soundness(other) || other.waiting_sessions - one.waiting_sessions || slowest(one) - slowest(other);
+const lateRiders = (cell) => (cell.late ? cell.ridership.late_riders : 0);
+/** From the worst. What riders notice comes before what only puts the next failover at risk. */
+const TROUBLES = [
+  ({ serving }) => !serving,
+  ({ missing }) => missing.length > 0,
+  ({ late }) => late,
+  ({ ridership }) => ridership?.refusal,
+  ({ state }) => / standbys$| alone$/.test(state),
+  ({ state }) => state !== "serving",
+  ({ note }) => note !== "",
+  () => true,
+];
+const soundness = (cell) => TROUBLES.findIndex((has) => has(cell));
+const worseOff = (one, other) =>
+  soundness(one) - soundness(other) ||
+  other.waiting_sessions - one.waiting_sessions ||
+  lateRiders(other) - lateRiders(one) ||
+  slowest(one) - slowest(other);
 
 export class Fleet {
   #seen;

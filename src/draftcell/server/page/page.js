@@ -5,6 +5,7 @@ import { Fleet } from "./fleet.js";
 import { Ranking } from "./ranking.js";
 import { showEvents, showFigures, showHistory, showPhones, showRanking, showServers } from "./show_cell.js";
 import { showCounts, showFleet } from "./show_fleet.js";
+import { showCellRidership } from "./show_ridership.js";
 import { Watch, clock } from "./watch.js";
 
 const EVERY_MS = 1000;
@@ -47,6 +48,7 @@ function badge(answering, concerns, primary) {
   if (outage) return ["", outage.text];
   const dark = fleet.seen?.cells.filter(({ serving, cell }) => !serving && cell !== watch.cell) ?? [];
   if (dark.length) return ["", dark.length > 1 ? `${dark.length} cells are not served` : `cell ${dark[0].cell} is not served`];
+  if (surveyedCell()?.late) return ["risk", `served by ${primary.name}, but riders are late`];
   const [worst] = concerns;
   if (!worst && !fleet.seen) return ["risk", `served by ${primary.name}; waiting for word of the fleet`];
   return worst ? ["risk", `served by ${primary.name}, but on ${worst.name}: ${worst.text}`] : ["good", `served by ${primary.name}`];
@@ -119,6 +121,7 @@ async function refresh() {
   showFleet(fleet.seen, pageOf);
   const { phones } = watch;
   ranking.take(phones, clock(), $("waiting").matches(":hover") && matchMedia("(hover: hover)").matches);
+  showCellRidership(watch.primary?.standing, surveyed?.late);
   showFigures(watch);
   showHistory(watch);
   showPhones(phones);

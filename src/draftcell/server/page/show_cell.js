@@ -13,7 +13,6 @@ const MOVES_LISTED = 6;
 export function showFigures({ primary, latest: last = {}, outages }) {
   const outage = outages.present;
   show("goodput", figure(outage?.confirmed ? 0 : last.goodput_tokens_s));
-  show("phones", figure(primary?.standing.phones));
   show("median", figure(primary?.standing.median_tokens_s, 1));
   show("slowest", figure(primary?.standing.slowest_5_percent_tokens_s, 1));
   show("floor", figure(primary?.standing.floor_tokens_s, 1));

@@ -1,11 +1,13 @@
 // Draws the whole fleet: its servers by zone, and its cells from the worst off.
 
-import { $, element, figure, fill, row, show } from "./dom.js";
+import { $, NONE, element, figure, fill, row, show } from "./dom.js";
+import { limitName, onTime, showFleetRidership } from "./show_ridership.js";
 
 const ROWS = 8;
 const NO_ZONE = "No zone";
 
 const nameOf = (cell) => `${cell.station}, cell ${cell.cell}`;
+const isTroubled = ({ note, late, ridership }) => note || late || ridership?.refusal;
 const counted = (items, test) => `${figure(items.filter(test).length)} of ${figure(items.length)}`;
 
 /** The line in the header, which is never paused. */
@@ -17,9 +19,10 @@ export function showCounts(seen) {
 
 /** `pageOf` gives the address of a page that can show a cell, if there is one. */
 export function showFleet(seen, pageOf) {
-  $("fleet").hidden = !seen || seen.cells.length < 2;
+  $("fleet").hidden = $("fleet-lead").hidden = !seen || seen.cells.length < 2;
   $("zones").hidden = !seen?.servers.some(({ zone }) => zone);
   if (!seen) return;
+  showFleetRidership(seen.cells);
   showZones(seen.servers);
   showCells(seen, pageOf);
 }
@@ -44,20 +47,26 @@ function showCells({ cells, servers }, pageOf) {
   const all = $("all-cells").ariaPressed === "true";
   const rows = found.slice(0, all ? undefined : ROWS).map((cell) => cellRow(cell, zones.get(cell.home), pageOf(cell)));
   fill($("cells"), rows);
-  const troubled = found.slice(rows.length).filter(({ note }) => note).length;
+  const troubled = found.slice(rows.length).filter(isTroubled).length;
   const rest = troubled ? ` ${figure(troubled)} of the others are in trouble too.` : "";
   show("cells-listed", found.length ? `${figure(rows.length)} of ${figure(found.length)} shown.${rest}` : "No cell.");
   $("all-cells").hidden = found.length <= ROWS;
   show("all-cells", all ? "Show fewer" : "Show all");
 }
 
+/** What its riders notice comes first. A cell's own page, if it has one, gives the detail. */
+function stateOf(cell, page) {
+  const noticed = [cell.ridership?.refusal && "refusing riders", cell.late && "riders are late"].filter(Boolean);
+  if (noticed.length) return [...noticed, ...(cell.state === "serving" ? [] : [cell.state])].join("; ");
+  return page && cell.state !== "serving" ? cell.state : cell.note || cell.state;
+}
+
 function cellRow(cell, zone, page) {
   const link = element("a", nameOf(cell));
   if (page) link.href = `${page}/?cell=${cell.cell}`;
-  // A cell's own page has the detail.
-  const state = page && cell.state !== "serving" ? cell.state : cell.note || cell.state;
-  const made = row(link, state, figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
+  const { riders, late_riders, seats_left, limit = NONE } = cell.ridership ?? {};
+  const made = row(link, stateOf(cell, page), onTime(riders, late_riders), figure(seats_left), limitName(limit), figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
   if (zone) made.firstChild.append(element("small", zone));
-  made.className = !cell.serving ? "down" : cell.note ? "degraded" : "";
+  made.className = !cell.serving ? "down" : isTroubled(cell) ? "degraded" : "";
   return made;
 }

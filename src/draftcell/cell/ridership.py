@@ -1,0 +1,17 @@
+"""What a primary reports of its riders and its seats."""
+
+from draftcell.cell.service import Service
+from draftcell.engine.readers import RECENT_S
+from draftcell.protocol.admin import Ridership
+
+REFUSING_S = 5.0  # after its last refusal, for which a cell still counts as full
+
+
+def ridership_of(service: Service, now: float) -> Ridership:
+    meter, seats = service.scheduler.meter, service.scheduler.seats.by_number
+    running = ((number, seat.phone) for number, seat in seats.items() if seat.running)
+    riders, late = meter.readers.count(running, meter.asks.waits_s(now, RECENT_S), now)
+    if now < meter.full_at + REFUSING_S:
+        return Ridership(riders, late, 0, meter.limit.name.lower(), refusal=meter.limit.partition("; ")[2])
+    seats_left, limit = service.seats_left()
+    return Ridership(riders, late, seats_left, limit.name.lower())
