@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options that were tried with their figures, and the choice. It describes the code of its time, so it may name files that have since gone.
-[The manual](../README.md#documentation) describes today's, and [the architecture](../docs/architecture.md) explains the project's words. [Bugs](bugs/README.md) have an index of their own.
+[The manual](../README.md#documentation) describes today's, and [the glossary](../docs/glossary.md) explains the project's words. [Bugs](bugs/README.md) have an index of their own.
 
 For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover](failover.md), [doubt](doubt.md), [the pool](pool.md) and [the hub](hub.md), and then [the metro](metro.md), which tried them together.
 
@@ -151,6 +151,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Saying what would make the next failover fail](concerns.md)
 - [The live page shows the whole fleet](fleet-page.md)
 - [The first token is timed from the ask](first-token-from-the-ask.md)
+- [A cell counts the riders who are on time](riders-on-time.md)
 - [Serving on the latest denials](serving-on-the-latest-denials.md)
 
 ## Checking the promises
@@ -182,6 +183,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Every run behind the published figures](measurements.md)
 - [The figures that 0.2.0 published](figures-0.2.0.md)
 - [The figures of 0.3.0 that were not measured again](figures-0.3.0.md)
+- [The runs that 0.5.0 and 0.6.0 published](figures-0.6.0.md)
 
 ## The code and its tests
 

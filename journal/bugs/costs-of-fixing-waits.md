@@ -89,4 +89,4 @@ The last two scenarios [were short of CPU or late for another reason](large-flee
 
 In `hub-lost`, 0.5.0 kept every promise, and c25d76fb's waits reached 3.4 s. In `cut-off-station`, one run of each broke the 2 s (2.44 s). Every run of `live-notices` kept its promises.
 The host withheld 172, 100 and 26 core-seconds in 0.5.0's runs of about 455 s, and 216, 306 and 494 in the others, of about 408 s.
-[The page on performance](../../docs/performance.md#060-beside-050) has these runs' `district-power-cut`, `strong-station` and `uneven-line`, and later runs of the three above.
+[The page on performance](../figures-0.6.0.md#060-beside-050) has these runs' `district-power-cut`, `strong-station` and `uneven-line`, and later runs of the three above.

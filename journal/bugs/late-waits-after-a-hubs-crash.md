@@ -47,7 +47,7 @@ No admission can help if the heirs slow down [after the crowd has joined](starve
 
 ## `hub-lost` on 20 cores
 
-At 650b4685, `hub-lost` still broke promises in [all three real runs](../../docs/performance.md#060-beside-050), with half of 0.5.0's goodput. Each had waits over 2 s and, by the audit, cells that were dark to new riders. In the second, a cell was dark for 18.7 s. The third also broke the 5 s, and its longest wait was 9.43 s.
+At 650b4685, `hub-lost` still broke promises in [all three real runs](../figures-0.6.0.md#060-beside-050), with half of 0.5.0's goodput. Each had waits over 2 s and, by the audit, cells that were dark to new riders. In the second, a cell was dark for 18.7 s. The third also broke the 5 s, and its longest wait was 9.43 s.
 0.5.0 broke only the 2 s, in two of its three runs.
 
 The host withheld 0.3%, 6% and 10% of the machine's CPU in 650b4685's runs, so it does not explain the first.
