@@ -30,8 +30,8 @@ groups:
 
       - alert: DraftcellRidersLate
         expr: >
-          max by (cell) (draftcell_late_riders / draftcell_riders) >= 0.1
-          and max by (cell) (draftcell_late_riders) >= 5
+          max by (cell) (draftcell_late_requests / draftcell_recent_requests) >= 0.1
+          and max by (cell) (draftcell_late_requests) >= 5
         for: 2m
         labels: { severity: page }
         annotations:

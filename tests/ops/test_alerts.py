@@ -125,7 +125,7 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         for number in range(8):
             links.enter_context(phone_link(fleet, f"rider-{number}")).say(Ask(1, Request("?", number, 3000)))
         recording.wait_for('draftcell_refusals_total{cell="0",reason="full"')
-        recording.wait_for("draftcell_late_riders", 5)
+        recording.wait_for("draftcell_late_requests", 5)
         recording.hold(6, "Full", "RidersLate")
         # These links never ask again, so their real wait is lengthened.
         recording.hold(2, "SlowFirstToken", edit=lambda real: {n: v + 11 * ("unansw" in n) for n, v in real.items()})
@@ -181,14 +181,14 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         assert recording.judge() == ALERTS - RESTARTS
 
 
-def test_the_alert_for_late_riders_names_the_limit_that_held_them_most(tmp_path):
+def test_the_alert_for_late_requests_names_the_limit_that_held_them_most(tmp_path):
     values = {
-        'riders{cell="7"}': "200x20",
-        'late_riders{cell="7"}': "50x20",
+        'recent_requests{cell="7"}': "200x20",
+        'late_requests{cell="7"}': "50x20",
         'limit{cell="7",limit="cache"}': "1x19 stale",
         'limit{cell="7",limit="turns"}': "_x20 1",
-        'riders{cell="8"}': "10x20",
-        'late_riders{cell="8"}': "4x20",
+        'recent_requests{cell="8"}': "10x20",
+        'late_requests{cell="8"}': "4x20",
     }
     summary = "25% of the riders of cell 7 are not on time. Its limit is cache."
     fired = {"exp_labels": {"cell": "7", "severity": "page"}, "exp_annotations": {"summary": summary}}

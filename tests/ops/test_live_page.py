@@ -179,7 +179,7 @@ def test_a_full_cell_shows_its_limit_and_lists_the_riders_whom_it_refuses(tmp_pa
                 page.wait_for_timeout(1000)
                 return "no first token yet" in page.inner_text("#waiting") and page.inner_text("#on-time") == "0%"
 
-            until(lambda: refused_and_listed() and page.inner_text("#on-time-detail").startswith("2 of 2 late"))
+            until(lambda: refused_and_listed() and page.inner_text("#on-time-detail").startswith("2 of 2"))
             expect(page.locator("#limit-detail")).to_contain_text("Refusing riders")
             expect(page.locator("#seats-left")).to_have_text("0")
 

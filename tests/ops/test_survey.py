@@ -36,10 +36,10 @@ def test_a_dead_server_troubles_only_the_cells_that_needed_it(missed, note):
 @pytest.mark.parametrize(
     ("ridership", "said"),
     [
-        (Ridership(200, 120, 0, "cache", "no room"), "120 of 200 in the last 30 s, and the limit is cache"),
+        (Ridership(200, 120, 0, "cache", "no room"), "120 of 200 requests in the last 30 s, and the limit is cache"),
         (
             Ridership(50, 5, 9, "cpu"),
-            "5 of 50 in the last 30 s, though nobody is being refused; the nearest limit is cpu",
+            "5 of 50 requests in the last 30 s, though nobody is being refused; the nearest limit is cpu",
         ),
         (Ridership(200, 19, 0, "cache", "no room"), None),
         (Ridership(4, 4, 9, "turns"), None),

@@ -27,7 +27,7 @@ class Rider:
         self.meter.asks.queued("ada")
 
     def admit(self):
-        self.meter.phones[0], self.running = "ada", [(0, "ada")]
+        self.meter.phones[0], self.running = "ada", [0]
         self.queue()
         self.meter.started(0, self.now, 0)
 
@@ -41,7 +41,7 @@ class Rider:
         self.running = []
 
     def count(self):
-        return self.meter.readers.count(self.running, self.meter.asks.waits_s(self.now, RECENT_S), self.now)
+        return self.meter.readers.count(self.running, self.meter.asks.unstarted_s(self.now, RECENT_S), self.now)
 
 
 ASKED, SEATED = [(0, "ask")], [(0, "ask"), (0, "admit")]
@@ -67,12 +67,13 @@ CASES = {
     "she changes her mind at once": ([*ASKED, (0, "queue"), (0.5, "leave")], 20, (0, 0)),
     "a bad request": ([*ASKED, (5, "leave")], 20, (0, 0)),
     "a reply that has ended": ([*SEATED, (1, "ack", 10), (2, "leave")], 31, (1, 0)),
+    "a seat and no token count once": ([*SEATED, (5, "leave")], 6, (1, 1)),
     "all is forgotten after 30 s": ([*SEATED, (5, "leave")], 36, (0, 0)),
 }
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_who_counts_as_a_rider_and_who_as_late(case):
+def test_who_counts_and_who_is_late(case):
     (steps, counted_at, expected), ada = CASES[case], Rider()
     for at, step, *arguments in steps:
         ada.now = 100 + at
@@ -87,12 +88,12 @@ def ridership(sim):
 
 def test_a_quiet_cell_has_everybody_on_time_and_seats_left():
     seen = ridership(running({"count": 6, "reply_tokens": 3000}))
-    assert (seen.riders, seen.late_riders, seen.refusal) == (6, 0, "")
+    assert (seen.requests, seen.late_requests, seen.refusal) == (6, 0, "")
     assert seen.seats_left > 100
 
 
 def test_a_full_cell_counts_those_whom_it_refuses_and_names_its_limit():
     sim = running({"count": 12, "reply_tokens": 3000}, max_batch=1, fixed_ms=900, for_s=12)
     seen = ridership(sim)
-    assert (seen.riders, seen.late_riders, seen.seats_left, seen.limit) == (12, 12, 0, "turns")
+    assert (seen.requests, seen.late_requests, seen.seats_left, seen.limit) == (12, 12, 0, "turns")
     assert seen.refusal

@@ -99,7 +99,7 @@ def _cell(settings: CellSettings, reports: dict[str, CellStatus], wanted_standby
     view.goodput_tokens_s, view.floor_tokens_s = round(lead.goodput_tokens_s, 1), lead.floor_tokens_s
     view.median_tokens_s, view.slowest_5_percent_tokens_s = lead.median_tokens_s, lead.slowest_5_percent_tokens_s
     if ridership := lead.ridership:
-        view.ridership, view.late = ridership, ridership.late_riders >= max(MANY_LATE, LATE_PART * ridership.riders)
+        view.ridership, view.late = ridership, ridership.late_requests >= max(MANY_LATE, LATE_PART * ridership.requests)
     if not lead.serving:
         view.note = f"waiting for {lead.waiting_for}"
     elif lead.missing:
@@ -144,7 +144,7 @@ def _add_fatal_zones(
 
 
 def _lateness(ridership: Ridership) -> str:
-    counted = f"{ridership.late_riders} of {ridership.riders} in the last 30 s"
+    counted = f"{ridership.late_requests} of {ridership.requests} requests in the last 30 s"
     if ridership.refusal:
         return f"{counted}, and the limit is {ridership.limit}"
     return f"{counted}, though nobody is being refused; the nearest limit is {ridership.limit}"
@@ -167,7 +167,7 @@ def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[
         unsaid.discard((why, name))
         yield Finding(NOT_SERVED, str(cell.cell), where + why, name)
     late = [(cell, cell.ridership) for cell in cells if cell.late and cell.ridership]
-    for cell, ridership in sorted(late, key=lambda pair: pair[1].late_riders, reverse=True):
+    for cell, ridership in sorted(late, key=lambda pair: pair[1].late_requests, reverse=True):
         yield Finding(LATE, str(cell.cell), _lateness(ridership), cell.primary or "")
     ends = Counter(end for concern, name in told if concern.about for end in (name, concern.about))
     for concern, name in told:

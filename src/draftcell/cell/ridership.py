@@ -9,9 +9,9 @@ REFUSING_S = 5.0  # after its last refusal, for which a cell still counts as ful
 
 def ridership_of(service: Service, now: float) -> Ridership:
     meter, seats = service.scheduler.meter, service.scheduler.seats.by_number
-    running = ((number, seat.phone) for number, seat in seats.items() if seat.running)
-    riders, late = meter.readers.count(running, meter.asks.waits_s(now, RECENT_S), now)
+    running = (number for number, seat in seats.items() if seat.running)
+    requests, late = meter.readers.count(running, meter.asks.unstarted_s(now, RECENT_S), now)
     if now < meter.full_at + REFUSING_S:
-        return Ridership(riders, late, 0, meter.limit.name.lower(), refusal=meter.limit.partition("; ")[2])
+        return Ridership(requests, late, 0, meter.limit.name.lower(), refusal=meter.limit.partition("; ")[2])
     seats_left, limit = service.seats_left()
-    return Ridership(riders, late, seats_left, limit.name.lower())
+    return Ridership(requests, late, seats_left, limit.name.lower())

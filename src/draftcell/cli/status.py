@@ -75,7 +75,8 @@ def _ridership(cell: CellView) -> tuple[str, str, str]:
     """The part of its riders who are on time, its seats left, and its limit."""
     if (ridership := cell.ridership) is None:
         return "-", "-", "-"
-    on_time = f"{100 * (ridership.riders - ridership.late_riders) // ridership.riders}%" if ridership.riders else "-"
+    requests, late = ridership.requests, ridership.late_requests
+    on_time = f"{100 * (requests - late) // requests}%" if requests else "-"
     return on_time, f"{ridership.seats_left:,}", ridership.limit
 
 

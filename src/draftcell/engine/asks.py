@@ -13,13 +13,14 @@ class _Ask:
     ticket: int
     since: float
     until: float = -inf  # it is shown as waiting until then
+    started: bool = False  # its reply has been given turns
 
 
 class Asks:
     """By phone. A phone repeats its ticket after a refusal, so the wait runs on; any other request starts a new one."""
 
-    def __init__(self, gave_up: Callable[[str, float, bool], object] = lambda *_: None) -> None:
-        """`gave_up` is told of each wait that ends with no token: whose, since when, and whether she was refused."""
+    def __init__(self, gave_up: Callable[[float, bool], object] = lambda *_: None) -> None:
+        """`gave_up` is told of each wait that ends with no turn: when it began, and whether it was refused."""
         self._gave_up = gave_up
         self._asks: dict[str, _Ask] = {}
 
@@ -40,19 +41,26 @@ class Asks:
 
     def _abandon(self, phone: str) -> None:
         ask = self._asks.pop(phone, None)
-        if ask is not None and ask.until > -inf:  # or it was never queued, as when it was a bad request
-            self._gave_up(phone, ask.since, ask.until < inf)
+        if ask is None or ask.started:
+            return
+        if ask.until > -inf:  # or it was never queued, as when it was a bad request
+            self._gave_up(ask.since, ask.until < inf)
 
-    def since(self, phone: str, now: float) -> float:
-        """When she first asked, or `now` if she is not waiting for a first token."""
-        ask = self._asks.get(phone)
-        return ask.since if ask else now
+    def started(self, phone: str, now: float) -> float:
+        """Her reply is being given turns. Returns when she first asked, or `now` if she has had a token already."""
+        if (ask := self._asks.get(phone)) is None:
+            return now
+        ask.started = True
+        return ask.since
 
     def answered(self, phone: str, now: float) -> float:
         """Ends the wait, and gives its length."""
         ask = self._asks.pop(phone, None)
         return now - ask.since if ask else 0.0
 
-    def waits_s(self, now: float, silent_s: float = 0.0) -> dict[str, float]:
-        """Of those who are waiting, and of the refused who have not asked again for up to `silent_s`."""
-        return {phone: now - ask.since for phone, ask in self._asks.items() if now < ask.until + silent_s}
+    def waits_s(self, now: float) -> dict[str, float]:
+        return {phone: now - ask.since for phone, ask in self._asks.items() if now < ask.until}
+
+    def unstarted_s(self, now: float, silent_s: float) -> list[float]:
+        """The waits that have led to no turn yet, with those of the refused who have been silent for up to so long."""
+        return [now - ask.since for ask in self._asks.values() if not ask.started and now < ask.until + silent_s]

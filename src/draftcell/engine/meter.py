@@ -99,7 +99,7 @@ class CellMeter:
         self.served_at[seat], self.length[seat], self._noted_s[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
         self._began[seat] = now, position
-        self.readers.started(seat, self.asks.since(self.phones[seat], now))
+        self.readers.started(seat, self.asks.started(self.phones[seat], now))
         if not position:
             self._shut.clear()
 
@@ -112,7 +112,7 @@ class CellMeter:
         """A wait counts even if it ends with no ack, as when the phone resumes after a stall."""
         phone = self.phones[seat]
         self.worst_s[phone] = max(self.worst_s.get(phone, 0.0), now - self.served_at[seat])
-        self.readers.ended(seat, phone, now)
+        self.readers.ended(seat, now)
 
     def refused(self, reason: str) -> None:
         full = reason.startswith(FULL)
@@ -139,7 +139,7 @@ class CellMeter:
     def finished(self, seat: int, now: float, finish: Finish, tokens: int) -> None:
         self.finishes["length" if finish == Finish.LENGTH else "stop"] += 1
         self.reply_tokens.add(tokens)
-        self.readers.ended(seat, self.phones[seat], now)
+        self.readers.ended(seat, now)
         if (asked_at := self._asked_at[seat]) is not None:
             self.replies.add(now - asked_at)
 
@@ -147,7 +147,7 @@ class CellMeter:
         """The batch is saved, and its acks have gone out. Returns how long the save held them."""
         now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
         noted_s, phones, waits, firsts = self._noted_s, self.phones, [], []
-        due_at, late_at = self.readers.due_at, self.readers.late_at
+        due_at = self.readers.due_at
         tokens = drafts = drafted = 0
         for outcome in outcomes:
             seat, checked = outcome.seat, outcome.checked
@@ -159,9 +159,8 @@ class CellMeter:
                 self.worst_s[phones[seat]] = max(wait_s, self.worst_s.get(phones[seat], 0.0))
             if since == asked_at[seat]:
                 firsts.append(max(wait_s, self.asks.answered(phones[seat], now)))
-            if now > due_at[seat]:
-                late_at[phones[seat]] = now
-            due_at[seat] += outcome.gained * TOKEN_S
+            if now <= due_at[seat]:
+                due_at[seat] += outcome.gained * TOKEN_S
             length[seat] += (checked - length[seat]) * LENGTH_FADE
             tokens += outcome.gained
             if checked:

@@ -1,12 +1,12 @@
-"""Which of a cell's riders are on time, refused ones included (journal/riders-on-time.md).
+"""Which of a cell's requests keep their readers waiting, refused ones included (journal/riders-on-time.md).
 
 A reader begins 2 s after she first asks, and reads 5 tokens a second. So token n is due at 2 + n / 5 s, counting from
-0. A rider is late if any token was, or if she left with none after a refusal or after the first was due.
+0. A request is late if any token was, or if its rider left with none after a refusal or after the first was due.
 """
 
 from array import array
-from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from collections import deque
+from collections.abc import Iterable
 
 from draftcell.control.flow.floor import READING_TOKENS_S
 from draftcell.ports import Clock
@@ -17,55 +17,43 @@ TOKEN_S = 1 / READING_TOKENS_S
 RECENT_S = 30.0
 
 
-class Punctuality(NamedTuple):
-    riders: int  # who had a reply, or were late for one, in the last 30 s
-    late: int  # those of them who were kept waiting in that time
-
-
 class Readers:
-    """Owns the time at which each reply's next token is due, and who has lately been served or late."""
+    """Owns the time at which each reply's next token is due, and when the latest requests ended."""
 
     def __init__(self, clock: Clock) -> None:
-        # The meter keeps these two itself for each ack, which spares the batch loop a call.
-        self.due_at = array("d", [0.0]) * MAX_SEATS  # by seat
-        self.late_at: dict[str, float] = {}  # by phone: the last time that she was
-        self._served_at: dict[str, float] = {}  # by phone: when her last reply ended
-        self._swept_at = 0.0
+        # By seat. The meter moves it on at each ack that comes in time, so that of a late reply stays in the past.
+        self.due_at = array("d", [0.0]) * MAX_SEATS
+        self._ended_on_time: deque[float] = deque()
+        self._ended_late: deque[float] = deque()
         self._clock = clock
 
     def started(self, seat: int, asked_at: float) -> None:
         """A reply that resumes is judged from then on, since only its phone knows when it began."""
         self.due_at[seat] = asked_at + FIRST_TOKEN_S
 
-    def ended(self, seat: int, phone: str, now: float) -> None:
-        self._served_at[phone] = now
-        if now > self.due_at[seat]:
-            self.late_at[phone] = now
-        self._sweep(now)
+    def ended(self, seat: int, now: float) -> None:
+        ended = self._ended_late if now > self.due_at[seat] else self._ended_on_time
+        ended.append(now)
+        self._forget(now)
 
-    def gave_up(self, phone: str, asked_at: float, refused: bool) -> None:
-        """She has left, or asked for something else, with no token."""
+    def gave_up(self, asked_at: float, refused: bool) -> None:
+        """A rider has left, or asked for something else, before her reply was given a turn."""
         now = self._clock.time()
         if refused or now > asked_at + FIRST_TOKEN_S:
-            self.late_at[phone] = now
-        self._sweep(now)
+            self._ended_late.append(now)
+        self._forget(now)
 
-    def count(self, running: Iterable[tuple[int, str]], unanswered_s: Mapping[str, float], now: float) -> Punctuality:
-        """`running` gives the seat and phone of each reply under way, and `unanswered_s` the waits for first tokens."""
-        riders = set(_recent(self._served_at, now))
-        late = set(_recent(self.late_at, now))
-        late.update(phone for phone, wait_s in unanswered_s.items() if wait_s > FIRST_TOKEN_S)
-        for seat, phone in running:
-            riders.add(phone)
-            if now > self.due_at[seat]:
-                late.add(phone)
-        return Punctuality(len(riders | late), len(late))
+    def count(self, running: Iterable[int], unstarted_s: Iterable[float], now: float) -> tuple[int, int]:
+        """The requests that are under way or have lately ended, and those of them that are late.
 
-    def _sweep(self, now: float) -> None:
-        if now > self._swept_at + RECENT_S:
-            self._swept_at = now
-            self._served_at, self.late_at = _recent(self._served_at, now), _recent(self.late_at, now)
+        `running` are seats. `unstarted_s` are the waits of the other requests, which count only once they are late.
+        """
+        self._forget(now)
+        are_late = [now > self.due_at[seat] for seat in running]
+        unserved = len(self._ended_late) + sum(wait_s > FIRST_TOKEN_S for wait_s in unstarted_s)
+        return len(self._ended_on_time) + len(are_late) + unserved, sum(are_late) + unserved
 
-
-def _recent(times: dict[str, float], now: float) -> dict[str, float]:
-    return {phone: at for phone, at in times.items() if at > now - RECENT_S}
+    def _forget(self, now: float) -> None:
+        for ended in self._ended_on_time, self._ended_late:
+            while ended and ended[0] < now - RECENT_S:
+                ended.popleft()

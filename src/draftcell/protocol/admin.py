@@ -42,8 +42,8 @@ class Concern(Struct, frozen=True):
 class Ridership(Struct):
     """How a cell's riders fare, and how many more it would take."""
 
-    riders: int  # who had a reply, or were late for one, in the last 30 s
-    late_riders: int  # those of them who were kept waiting in that time (`engine.readers`)
+    requests: int  # that are under way, or ended in the last 30 s
+    late_requests: int  # those of them that kept their readers waiting (`engine.readers`)
     seats_left: int  # for newcomers; 0 while it is refusing them
     limit: str  # the test of admission that is refusing them, or else the one that leaves those seats
     refusal: str = ""  # what they are being told, if they are

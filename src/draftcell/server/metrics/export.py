@@ -54,8 +54,8 @@ HELP = {
     "seats": "Phones that hold a seat.",
     "seats_left": "Newcomers that the cell would still seat. 0 while it is refusing them.",
     "limit": "1 for the test of admission that is refusing newcomers, or else the one that sets the seats left.",
-    "riders": "Riders who had a reply, or were late for one, in the last 30 s. Refused ones count.",
-    "late_riders": "Those of them who were kept waiting. Token n is due 2 + n / 5 s after the first ask.",
+    "recent_requests": "Requests that are under way, or ended in the last 30 s. Refused ones count.",
+    "late_requests": "Those of them that kept a reader waiting. Token n is due 2 + n / 5 s after the first ask.",
     "num_requests_running": "Sessions that are being given turns.",
     "num_requests_waiting": "Sessions that have a seat, and wait for a share or for their prompt's prefill.",
     "generation_tokens_total": "Tokens acknowledged. Its rate is goodput.",
@@ -154,8 +154,8 @@ def _standing(cell: Cell, labels: Labels) -> Iterator[Reading]:
         yield "site_disk_in_step", labels, status.site_disk in status.standbys
         yield "site_alone", labels, status.site_alone
     if ridership := status.ridership:
-        yield "riders", labels, ridership.riders
-        yield "late_riders", labels, ridership.late_riders
+        yield "recent_requests", labels, ridership.requests
+        yield "late_requests", labels, ridership.late_requests
         yield "seats_left", labels, ridership.seats_left
         yield "limit", labels | {"limit": ridership.limit}, 1
     for name in status.missing:

@@ -6,7 +6,7 @@ const WITHIN_MS = 25_000;
 const CURRENT_S = 10;
 
 const slowest = (cell) => cell.slowest_5_percent_tokens_s ?? Number.MAX_VALUE;
-const lateRiders = (cell) => (cell.late ? cell.ridership.late_riders : 0);
+const lateRiders = (cell) => (cell.late ? cell.ridership.late_requests : 0);
 /** From the worst. What riders notice comes before what only puts the next failover at risk. */
 const TROUBLES = [
   ({ serving }) => !serving,

@@ -48,7 +48,8 @@ function badge(answering, concerns, primary) {
   if (outage) return ["", outage.text];
   const dark = fleet.seen?.cells.filter(({ serving, cell }) => !serving && cell !== watch.cell) ?? [];
   if (dark.length) return ["", dark.length > 1 ? `${dark.length} cells are not served` : `cell ${dark[0].cell} is not served`];
-  if (surveyedCell()?.late) return ["risk", `served by ${primary.name}, but riders are late`];
+  const late = fleet.seen?.cells.filter((cell) => cell.late) ?? [];
+  if (late.length) return ["risk", `served by ${primary.name}, but riders are late in ${late.length > 1 ? `${late.length} cells` : `cell ${late[0].cell}`}`];
   const [worst] = concerns;
   if (!worst && !fleet.seen) return ["risk", `served by ${primary.name}; waiting for word of the fleet`];
   return worst ? ["risk", `served by ${primary.name}, but on ${worst.name}: ${worst.text}`] : ["good", `served by ${primary.name}`];

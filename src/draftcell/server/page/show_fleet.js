@@ -31,6 +31,7 @@ export function showFleet(seen, pageOf) {
 function showZones(servers) {
   const lost = (members) => members.filter(({ up }) => !up).length / members.length;
   const zones = [...Map.groupBy(servers, ({ zone }) => zone)].sort(([, one], [, other]) => lost(other) - lost(one));
+  zones.sort(([one], [other]) => !one - !other); // the servers that have no zone come last
   const items = zones.map(([zone, members]) => {
     const squares = members.map(({ name, up }) => Object.assign(element("i"), { title: name, className: up ? "" : "dead" }));
     const item = element("li", element("b", zone || NO_ZONE), ` ${counted(members, ({ up }) => up)} up`, element("div", ...squares));
@@ -64,8 +65,8 @@ function stateOf(cell, page) {
 function cellRow(cell, zone, page) {
   const link = element("a", nameOf(cell));
   if (page) link.href = `${page}/?cell=${cell.cell}`;
-  const { riders, late_riders, seats_left, limit = NONE } = cell.ridership ?? {};
-  const made = row(link, stateOf(cell, page), onTime(riders, late_riders), figure(seats_left), limitName(limit), figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
+  const { requests, late_requests, seats_left, limit = NONE } = cell.ridership ?? {};
+  const made = row(link, stateOf(cell, page), onTime(requests, late_requests), figure(seats_left), limitName(limit), figure(cell.phones), figure(cell.slowest_5_percent_tokens_s, 1));
   if (zone) made.firstChild.append(element("small", zone));
   made.className = !cell.serving ? "down" : isTroubled(cell) ? "degraded" : "";
   return made;

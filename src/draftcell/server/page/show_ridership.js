@@ -7,7 +7,7 @@ const LIMITS = { cpu: "CPU" };
 export const limitName = (limit) => LIMITS[limit] ?? limit;
 
 /** Rounded down, so that 100% means everybody. */
-export const onTime = (riders, late) => (riders ? `${Math.floor((100 * (riders - late)) / riders)}%` : NONE);
+export const onTime = (requests, late) => (requests ? `${Math.floor((100 * (requests - late)) / requests)}%` : NONE);
 
 function tile(id, value, detail, troubled) {
   show(id, value);
@@ -15,7 +15,7 @@ function tile(id, value, detail, troubled) {
   $(id).className = troubled ? "degraded" : "";
 }
 
-const lateOf = (riders, late) => `${figure(late)} of ${figure(riders)} late in the last 30 s`;
+const lateOf = (requests, late) => `${figure(late)} of ${figure(requests)} requests late in the last 30 s`;
 
 /** `standing` is the primary's word on the watched cell. `late` is the survey's, that too many of its riders are. */
 export function showCellRidership(standing, late) {
@@ -23,8 +23,8 @@ export function showCellRidership(standing, late) {
     for (const id of ["on-time", "seats-left", "limit"]) tile(id, NONE, "", false);
     return;
   }
-  const { riders, late_riders, seats_left, limit, refusal } = standing.ridership;
-  tile("on-time", onTime(riders, late_riders), lateOf(riders, late_riders), late);
+  const { requests, late_requests, seats_left, limit, refusal } = standing.ridership;
+  tile("on-time", onTime(requests, late_requests), lateOf(requests, late_requests), late);
   tile("seats-left", figure(seats_left), `${figure(standing.phones)} taken`, refusal);
   tile("limit", limitName(limit), refusal ? `Refusing riders: ${refusal}` : "Nobody is being refused", refusal);
 }
@@ -32,9 +32,9 @@ export function showCellRidership(standing, late) {
 export function showFleetRidership(cells) {
   const served = cells.map(({ ridership }) => ridership).filter(Boolean);
   const sum = (key) => served.reduce((total, each) => total + each[key], 0);
-  const [riders, late, dark] = [sum("riders"), sum("late_riders"), cells.length - served.length];
+  const [requests, late, dark] = [sum("requests"), sum("late_requests"), cells.length - served.length];
   const uncounted = dark ? `, without the riders of ${figure(dark)} not served` : "";
-  tile("fleet-on-time", onTime(riders, late), lateOf(riders, late) + uncounted, dark || cells.some((cell) => cell.late));
+  tile("fleet-on-time", onTime(requests, late), lateOf(requests, late) + uncounted, dark || cells.some((cell) => cell.late));
 
   // Cells may share a verifier, and then count the same seats, so their seats cannot be added up.
   const [fullest] = cells.filter(({ ridership }) => ridership).sort((one, other) => one.ridership.seats_left - other.ridership.seats_left);
