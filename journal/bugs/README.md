@@ -173,6 +173,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A gateway dropped its stored responses if its token was renewed late](late-token-lost-responses.md) | fixed | a tester of the clients |
 | [One request with a list in it breaks a Python client for good](list-of-stop-strings.md) | fixed | a tester of the clients |
 | [The live page hides an outage, and misleads about other cells](live-page-in-an-outage.md) | fixed | testers of the operator's tools |
+| [The live page hid full cells, and gave wrong waits around an outage](live-page-misleads-under-load.md) | fixed | a tester of the pages |
 | [A notice's placeholder reached the model](mark-reached-the-model.md) | fixed | testers of the clients and of the core |
 | [Some broken promises and lasting troubles raised no alert, or too mild a one](missing-alerts.md) | fixed | a comparison of the manual's pages |
 | [A server that lacked a new provider's keys held every request](missing-keys-held-every-request.md) | fixed | a tester of [the rule on editions](../serving-on-the-latest-denials.md) |
