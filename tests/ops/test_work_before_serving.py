@@ -11,7 +11,7 @@ from draftcell.disk.old_formats import OldFolder
 MODULES = """
 import sys, draftcell.server.start
 print(len(sys.modules))
-import draftcell.models.real.verifier
+import draftcell.models.real.local, draftcell.models.real.verifier
 print(len(sys.modules))
 """
 
