@@ -4,6 +4,7 @@ The reference is its own reply to each request alone, one token at a time. Every
 """
 
 import asyncio
+import dataclasses
 from dataclasses import dataclass, field
 from random import Random
 
@@ -48,6 +49,13 @@ TRIALS = (
 )
 
 
+def trials_of(takes_trees: bool) -> list[Trial]:
+    """An engine that takes no trees is given chains in their place."""
+    if takes_trees:
+        return list(TRIALS)
+    return [dataclasses.replace(trial, trees=False) for trial in TRIALS if trial.chains or not trial.trees]
+
+
 @dataclass
 class Case:
     number: int
@@ -86,14 +94,15 @@ def make_requests(verifier: Verifier, seed: int, prompt_tokens: int, reply_token
     return requests
 
 
-async def try_briefly(verifier: Verifier) -> None:
+async def try_briefly(verifier: Verifier, takes_trees: bool = True) -> None:
     """What a server asks of an engine before it serves. Rounding shows at near ties, so most replies are sampled."""
     requests = [
         replace(request, temperature=BRIEF_TEMPERATURE) if number % 4 else request
         for number, request in enumerate(make_requests(verifier, 0, BRIEF_PROMPT_TOKENS, BRIEF_REPLY_TOKENS))
     ]
     replies = await Examiner(verifier, ALONE, requests, None, 0).run()
-    for trial in (TRIALS[0], TRIALS[-1]):
+    trials = trials_of(takes_trees)
+    for trial in (trials[0], trials[-1]):
         await Examiner(verifier, trial, requests, replies, 0).run()
 
 
@@ -117,6 +126,14 @@ class Examiner:
 
     async def run(self) -> list[Verdict]:
         """The whole replies. Raises at the first token that differs from the reference."""
+        try:
+            await self._finish_replies()
+        finally:
+            for key in reversed(self._held):
+                self._verifier.forget(key)
+        return [Verdict(case.tokens, case.finish) for case in self._cases]
+
+    async def _finish_replies(self) -> None:
         rng, verifier = self._rng, self._verifier
         while cases := [case for case in self._cases if not case.finish][: verifier.cache_sequences // MOST_PARTS]:
             size = rng.randint(1, min(len(cases), verifier.max_batch)) if self._trial.mixed else 1
@@ -130,9 +147,6 @@ class Examiner:
             self.batches += 1
             for (case, job), verdict in zip(batch.values(), verdicts, strict=True):
                 self._take(case, job, verdict)
-        for key in reversed(self._held):
-            verifier.forget(key)
-        return [Verdict(case.tokens, case.finish) for case in self._cases]
 
     def _next_job(self, case: Case, room: int) -> Job:
         rng, position, key = self._rng, len(case.tokens), case.parts[-1].key
