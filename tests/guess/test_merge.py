@@ -1,5 +1,6 @@
 """One tree from the phone's draft, the corpus and the session's own text."""
 
+import itertools
 import random
 from array import array
 
@@ -60,6 +61,20 @@ class Cell:
 def cell(tmp_path):
     samples = [{"reply": GREETING}] * 20 + [{"reply": [30, 31, 50, 51, 52, 53, 2]}] * 3
     return Cell(load_corpus(write_lines(tmp_path / "corpus.jsonl", samples), Ids()))
+
+
+def test_a_verifier_that_takes_no_trees_gets_the_likeliest_chain(cell):
+    cell.ask()
+    cell.send([10, 77], backs=[1, 1], confidence=0.3)
+    tree = cell.paths(least=0.01)
+    chained = Cell(cell.corpus)
+    chained.guesses.chains = True
+    chained.ask()
+    chained.send([10, 77], backs=[1, 1], confidence=0.3)
+    chain = list(chained.paths(least=0.01))
+    assert {(10, 11), (10, 77)} <= tree.keys()
+    assert chain[:5] == [tuple(GREETING[:length]) for length in range(1, 6)]
+    assert all(path[:-1] == parent for parent, path in itertools.pairwise(chain))
 
 
 def test_a_phone_that_drafts_nothing_gets_the_usual_reply_and_no_guess_at_its_end(cell):

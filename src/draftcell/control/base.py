@@ -96,6 +96,10 @@ class Controller:
     def _set_up(self) -> None:
         """Make a policy's own state."""
 
+    def keep_to_chains(self) -> None:
+        """The verifier checks only a draft's first branch, so neither phones nor the server should make others."""
+        self.guesses.chains = True
+
     def seat(self, seat: int, phone: str, now: float) -> None:
         """A phone takes a seat. It holds the floor share until `unseat`, even between its sessions."""
         self.seated[seat] = True
@@ -316,7 +320,7 @@ class Controller:
 
     def _as_tree(self, seat: int, order: Order) -> Order:
         """For the rivals: as many steps as the order's chain, taken best first, if the phone and the settings allow."""
-        if not (self.settings.tree_tokens and self.trust.ranked[seat]):
+        if self.guesses.chains or not (self.settings.tree_tokens and self.trust.ranked[seat]):
             return order
         power, scale = self.trust.trusts[seat]
         return TreeOrder(order.send_at, 0, self.settings.tree_tokens, order.draft_max, 0.0, power=power, scale=scale)

@@ -29,6 +29,7 @@ class Guesses:
 
     def __init__(self, drafts: list[HeldDraft]) -> None:
         self.corpus: Source = no_corpus
+        self.chains = False  # the verifier takes no trees
         self.tokens = 0.0  # that the server would have matched alone, in a recent turn; 0 if that is too few to pay
         self.share = 0.0  # those, as a part of all that were matched
         self.checked = 0.0  # the same part of the tokens that were checked
@@ -47,7 +48,8 @@ class Guesses:
         No token is worth `least` or less. `trusts` is by seat.
         """
         if (corpus := self.corpus()) is not (self._merger and self._merger.corpus):
-            self._merger, self.checking, self._turns = corpus.merger(self._drafts) if corpus else None, {}, 0
+            self._merger = corpus.merger(self._drafts, self.chains) if corpus else None
+            self.checking, self._turns = {}, 0
             self.tokens = self.share = self.checked = 0.0
         self._batches += 1
         paying = self.tokens or self._turns < MEMORY_TURNS

@@ -36,16 +36,16 @@ class Corpus:
         merger.merge([], [], 1.0)
         merger.learn([], 1.0)
 
-    def merger(self, drafts: list[HeldDraft]) -> "Merger":
-        return Merger(self, drafts)
+    def merger(self, drafts: list[HeldDraft], chains: bool = False) -> "Merger":
+        return Merger(self, drafts, chains)
 
 
 class Merger:
     """Owns a copy of each seat's text, which is read for that seat's guesses alone."""
 
-    def __init__(self, corpus: Corpus, drafts: list[HeldDraft]) -> None:
+    def __init__(self, corpus: Corpus, drafts: list[HeldDraft], chains: bool) -> None:
         self.corpus = corpus
-        self.seats = new_seats(len(drafts))
+        self.seats = new_seats(len(drafts), chains)
         self._drafts = drafts
         self._work = new_scratch()
         self._copied = [(b"", 0)] * len(drafts)  # the session, and how much of its reply

@@ -31,6 +31,7 @@ class Seats(NamedTuple):
     parents: Ids
     claims: Floats
     agreement: Floats  # how often its drafts have lately had the right token
+    chains: bool  # the verifier takes no trees, so each guess must follow the last
 
 
 class Scratch(NamedTuple):
@@ -44,11 +45,11 @@ class Scratch(NamedTuple):
     tree: Ids
 
 
-def new_seats(count: int) -> Seats:
+def new_seats(count: int, chains: bool) -> Seats:
     text, seen = np.zeros((count, WINDOW + MAX_DRAFT_TOKENS), np.int32), np.zeros((count, SEEN_BITS), np.uint8)
     draft, parents = np.zeros((2, count, MAX_DRAFT_TOKENS), np.int32)
     claims, agreement = np.zeros(draft.shape, np.float32), np.full(count, FIRST_AGREEMENT, np.float32)
-    return Seats(text, seen, np.zeros((count, 4), np.int32), draft, parents, claims, agreement)
+    return Seats(text, seen, np.zeros((count, 4), np.int32), draft, parents, claims, agreement, chains)
 
 
 def new_scratch() -> Scratch:
@@ -132,6 +133,8 @@ def grow(
         while on_path >= 0:
             text[end + tree[on_path, DEPTH] - 1], on_path = tree[on_path, TOKEN], tree[on_path, PARENT]
         size += 1
+        if seats.chains:
+            pooled = 0
     return size
 
 

@@ -244,7 +244,8 @@ class Flow(Controller):
         yield
         plans = make_plans(crowd, timed, self.uplink, shares, choice, market, self._grants.on)
         # Where each token takes long to upload, a phone keeps to a chain, and its confidences only decide the checks.
-        if self.uplink.piece_tokens >= LEAST_TREE_TOKENS and (trees := self.trust.ranked[seats] & timed).any():
+        branching = self.uplink.piece_tokens >= LEAST_TREE_TOKENS and not self.guesses.chains
+        if branching and (trees := self.trust.ranked[seats] & timed).any():
             yield
             for bidder, plan in compress(zip(bidders, plans, strict=True), trees):
                 plan.profit = bidder.tree_profit(plan)
