@@ -11,7 +11,7 @@ WORKERS = $(shell $(PYTHON) -c "print(max(1, $(CORES) // 6))")
 VIRTUAL = $(addprefix tests/,sim model control checker core guess replication study fuzz/test_phone_messages.py fuzz/test_server_messages.py \
 	uplink/test_pacing.py client/test_patience.py)
 
-.PHONY: demo test test-virtual test-real test-cluster test-unit test-models lint install install-models lock
+.PHONY: demo test test-virtual test-real test-cluster test-unit test-models test-vllm lint install install-models install-vllm lock
 
 demo: .venv/run
 	$(BIN)/draftcell demo
@@ -29,7 +29,7 @@ test-virtual:
 	nice -n 19 $(BIN)/pytest -q -n $(CORES) --maxprocesses 12 --dist worksteal --timeout 3600 -m "not cluster and not models" $(VIRTUAL)
 
 test-real:
-	@$(MAKE) --no-print-directory --keep-going -j1 test-cluster test-unit test-models
+	@$(MAKE) --no-print-directory --keep-going -j1 test-cluster test-unit test-models test-vllm
 
 test-cluster:
 	$(BIN)/pytest -q -n $(WORKERS) -m "cluster and not models"
@@ -38,7 +38,10 @@ test-unit:
 	$(BIN)/pytest -q -n $(CORES) --maxprocesses 12 -m "not cluster and not models" $(addprefix --ignore=,$(VIRTUAL))
 
 test-models:
-	$(BIN)/pytest -q -m models
+	$(BIN)/pytest -q -m "models and not vllm"
+
+test-vllm:
+	$(BIN)/pytest -q -n $(WORKERS) --maxprocesses 4 --dist loadscope tests/vllm_engine -m vllm
 
 lint: .venv/dev
 	$(BIN)/ruff check .
@@ -52,9 +55,17 @@ install: .venv/dev
 install-models: .venv/dev
 	$(INSTALL) --no-build-isolation -e ".[models]"
 
+# vLLM wants other versions of transformers and numba than draftcell does, so it has an environment of its own.
+install-vllm: .venv/vllm/installed
+
+.venv/vllm/installed: .ci/vllm-requirements.txt
+	$(PYTHON) -m venv --clear .venv/vllm
+	.venv/vllm/bin/pip install -q --no-deps --no-compile -r $<
+	touch $@
+
 # Needs uv. It keeps the versions that are pinned already, unless you add UPGRADE="--upgrade-package NAME".
 lock:
-	uv pip compile -q pyproject.toml --all-extras --group build --universal --python-version 3.11 \
+	uv pip compile -q pyproject.toml --all-extras --no-extra vllm --group build --universal --python-version 3.11 \
 		--no-annotate --custom-compile-command "make lock" -o constraints.txt $(UPGRADE)
 
 $(BIN)/pip:

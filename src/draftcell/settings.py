@@ -79,6 +79,9 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     threads: Threads = 8  # this and the rest are a real model's
     context_tokens: Annotated[int, Meta(ge=16, le=32_768)] = 8192  # prompt and reply together
     cache_mb: CacheSize = 4096
+    exact: bool = True  # false serves a plug-in or vLLM without its trial, so asking again may give another reply
+    vllm_python: FileName | None = None  # of vLLM's environment; left out, the one with the `vllm` command
+    vllm_args: tuple[str, ...] = ()  # vLLM's engine arguments, as `vllm serve` takes them
 
 
 class PilotSettings(Table, frozen=True, kw_only=True):

@@ -8,6 +8,7 @@ from msgspec import Struct
 from draftcell.admin.causes import BUSY, EXPOSED, LATE, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
 from draftcell.admin.client import AdminError
 from draftcell.admin.exposure import fatal_zones, zone_of_all_verifiers
+from draftcell.models.names import is_exact
 from draftcell.protocol.admin import CellStatus, Concern, Ridership, ServerStatus
 from draftcell.replication.claims import lacking
 from draftcell.settings import CellSettings, Fleet
@@ -51,6 +52,7 @@ class ServerView(Struct):
     concerns: list[Concern] = []  # worst first
     release: str = ""
     edition: str = ""
+    exact: bool = True  # false if its engine serves with `exact = false`
 
 
 class Overview(Struct):
@@ -191,4 +193,5 @@ def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:
     stands_by = [cell.cell for cell in answer.cells if cell.role == "standby"]
     behind = any(cell.role == "catching up" for cell in answer.cells)
     state = answer.problem, answer.draining, answer.drained, behind
-    return ServerView(name, True, *state, leads, stands_by, answer.concerns, answer.release, answer.edition)
+    runs = answer.release, answer.edition, is_exact(answer.engine)
+    return ServerView(name, True, *state, leads, stands_by, answer.concerns, *runs)

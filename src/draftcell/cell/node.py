@@ -37,7 +37,7 @@ from draftcell.engine.seating.capacity import surviving
 from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
-from draftcell.models.names import wording_of
+from draftcell.models.names import is_exact, wording_of
 from draftcell.pool.forecast import STEPS
 from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasures
 from draftcell.protocol import peer
@@ -170,7 +170,8 @@ class Node:
         pilot = self._piloted and resources.model != replace(fleet, pilot=None).model_of(name)
         outdated = resources.model != fleet.model_of(name)
         facts = resources.prefill.engine, verifier.obeys, verifier.context_tokens
-        wording = wording_of(resources.model.name, verifier.text, resources.model.context_tokens, facts[0])
+        model, exact = resources.model, is_exact(verifier.fingerprint)
+        wording = wording_of(model.name, verifier.text, model.context_tokens, facts[0], exact)
         self.lender.engine = Engine(*facts, pilot, outdated, wording)
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
@@ -259,12 +260,12 @@ class Node:
 
     def concerns(self) -> list[Concern]:
         """All that is wrong, worst first."""
-        now, cells = self._clock.time(), self.cells.values()
+        now, cells, exact = self._clock.time(), self.cells.values(), self.resources.model.exact
         found = [
             *concerns.of_server(self.resources, self._probes, now),
             *concerns.of_denials(self._listener.denials, any(cell.connections for cell in cells), now),
             *concerns.of_peers(self._peers, now),
-            *(concern for cell in cells for concern in concerns.of_cell(cell, self._probes, now)),
+            *(concern for cell in cells for concern in concerns.of_cell(cell, self._probes, now, exact)),
             *self.host_concerns(),
         ]
         return sorted(dict.fromkeys(found), key=lambda concern: concern.rank)

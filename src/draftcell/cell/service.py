@@ -36,6 +36,7 @@ from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.models.base import Verifier
+from draftcell.models.names import takes_trees
 from draftcell.pool.forecast import STEPS, prefill_rate, slots
 from draftcell.pool.snapshot import Surroundings
 from draftcell.ports import Network
@@ -150,6 +151,8 @@ class Service:
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
         )
+        if not takes_trees(resources.model.name):
+            controller.keep_to_chains()
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)

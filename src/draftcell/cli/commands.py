@@ -56,6 +56,7 @@ COMMANDS = {
         "breakdown": "Show where a run's time went, beside its limit.",
     },
     "Simulate": {
+        "measure": "Check an engine's exactness, and print its costs for `plan` and scenarios.",
         "plan": "Measure an engine, and say how many riders a station can serve.",
         "simulate": "Run a scenario in virtual time.",
         "chaos": "Check the promises under seeded random faults.",

@@ -5,26 +5,33 @@ import secrets
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, cast
 
 from msgspec.structs import replace
 
 from draftcell.cli.options import within
 from draftcell.models.base import Verdict, Verifier
-from draftcell.models.conformance import ALONE, TRIALS, Examiner, NonconformingError, Trial, make_requests
-from draftcell.models.load import PLUGIN, load_verifier
+from draftcell.models.conformance import ALONE, Examiner, NonconformingError, Trial, make_requests, trials_of
+from draftcell.models.load import PLUGIN, load_engine, load_verifier
+from draftcell.models.names import VLLM, runs_apart, takes_trees
 from draftcell.models.plugin.drafter import PluginDrafter
 from draftcell.models.plugin.find import describe, find_engine
 from draftcell.models.plugin.interfaces import Engine, EngineError
-from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings, load_fleet
 
+if TYPE_CHECKING:
+    from draftcell.models.vllm.verifier import VllmVerifier
+
 FAILURES = (NonconformingError, EngineError)
+PROMPT_TOKENS, REPLY_TOKENS = 1200, 40
+
+PromptTokens = Annotated[int, within(16, 32_768)]
+ReplyTokens = Annotated[int, within(4, MAX_REPLY_TOKENS)]
 
 
 def conform(
@@ -33,8 +40,8 @@ def conform(
     *,
     fleet: Path | None = None,
     seed: int | None = None,
-    prompt_tokens: Annotated[int, within(16, 32_768)] = 1200,
-    reply_tokens: Annotated[int, within(4, MAX_REPLY_TOKENS)] = 40,
+    prompt_tokens: PromptTokens = PROMPT_TOKENS,
+    reply_tokens: ReplyTokens = REPLY_TOKENS,
 ) -> None:
     """Check that an engine gives the same replies however they are batched, drafted, prefilled and dropped.
 
@@ -45,7 +52,7 @@ def conform(
     Parameters
     ----------
     model
-        A plug-in as plugin:NAME or plugin:NAME:ARGUMENT, or any other model's name.
+        A plug-in as plugin:NAME or plugin:NAME:ARGUMENT, vllm:MODEL, or any other model's name.
     fleet
         Take the other settings under `[model]` from this fleet file.
     seed
@@ -56,13 +63,18 @@ def conform(
         The length of the longest reply.
     """
     settings = replace(load_fleet(fleet).model if fleet else ModelSettings(fixed_ms=0), name=model)
+    sys.exit(not conforms(settings, seed, prompt_tokens, reply_tokens))
+
+
+def conforms(settings: ModelSettings, seed: int | None, prompt_tokens: int, reply_tokens: int) -> bool:
+    """Prints a line for each trial, and the outcome."""
     seed = secrets.randbits(32) if seed is None else seed
     try:
         passed = asyncio.run(_examine(settings, seed, prompt_tokens, reply_tokens))
     except FAILURES as error:
         passed = _report("the reference replies", error)
-    print(f"{model} {'conforms' if passed else 'does not conform'}, with --seed {seed}")
-    sys.exit(not passed)
+    print(f"{settings.name} {'conforms' if passed else 'does not conform'}, with --seed {seed}")
+    return passed
 
 
 async def _examine(settings: ModelSettings, seed: int, prompt_tokens: int, reply_tokens: int) -> bool:
@@ -71,9 +83,9 @@ async def _examine(settings: ModelSettings, seed: int, prompt_tokens: int, reply
         replies = await Examiner(verifier, ALONE, requests, None, seed).run()
     print(f"{len(replies)} replies with {sum(len(reply.tokens) for reply in replies)} tokens from [{fingerprint}]")
 
-    async def sit(trial: Trial) -> bool:
+    async def sit(trial: Trial, kept: Verifier | None) -> bool:
         try:
-            with _fresh(settings) as verifier:
+            with nullcontext(kept) if kept else _fresh(settings) as verifier:
                 if verifier.fingerprint != fingerprint:
                     raise NonconformingError(f"its fingerprint is now [{verifier.fingerprint}]")
                 examiner, began = Examiner(verifier, trial, requests, replies, seed), time.monotonic()
@@ -82,7 +94,11 @@ async def _examine(settings: ModelSettings, seed: int, prompt_tokens: int, reply
             return _report(trial.name, error)
         return _report(f"{trial.name}: {examiner.batches} batches in {time.monotonic() - began:.1f} s")
 
-    passed = [await sit(trial) for trial in (ALONE, *TRIALS)]
+    # vLLM takes minutes to start on a GPU, so its trials share one new process.
+    with _fresh(settings) if settings.name.startswith(VLLM) else nullcontext() as kept:
+        passed = [await sit(trial, kept) for trial in (ALONE, *trials_of(takes_trees(settings.name)))]
+        if kept:
+            passed.append(await _try_logits(cast("VllmVerifier", kept)))
     if settings.name.startswith(PLUGIN) and type(find_engine(settings.name)).drafter is not Engine.drafter:
         passed.append(_try_drafter(PluginDrafter(settings.name, 1), requests, replies))
     return all(passed)
@@ -90,11 +106,18 @@ async def _examine(settings: ModelSettings, seed: int, prompt_tokens: int, reply
 
 @contextmanager
 def _fresh(settings: ModelSettings) -> Iterator[Verifier]:
-    if settings.name.startswith(PLUGIN):
-        with closing(PluginVerifier(settings, RealClock(), forgiving=False)) as verifier:
+    if runs_apart(settings.name):
+        with closing(load_engine(settings, RealClock(), forgiving=False)) as verifier:
             yield verifier
     else:
         yield load_verifier(settings, RealClock())
+
+
+async def _try_logits(verifier: "VllmVerifier") -> bool:
+    try:
+        return _report(await verifier.try_logits())
+    except FAILURES as error:
+        return _report("rounding", error)
 
 
 def _try_drafter(drafter: PluginDrafter, requests: list[Request], replies: list[Verdict]) -> bool:

@@ -23,7 +23,7 @@ from draftcell.errors import UserError
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.load import STAND_IN, for_many_users, is_table
-from draftcell.models.names import wording_of
+from draftcell.models.names import VLLM, wording_of
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
 from draftcell.models.standin.drafter import HashDrafter
@@ -112,7 +112,7 @@ class Phones:
             with self._unless_elsewhere(number):
                 text = text_of(name)
                 wording = wording_of(model.name, text, model.context_tokens) if fleet else Wording(template_sum(text))
-                self.stations.models[number] = Model(name, text, context_tokens, wording)
+                self.stations.models[number] = Model(name.removeprefix(VLLM), text, context_tokens, wording)
 
     def _unless_elsewhere(self, cell: int) -> contextlib.AbstractContextManager[None]:
         """A model that this machine lacks stops only a move to its cell, if that is another."""
@@ -183,7 +183,7 @@ class Phones:
                     text = text or for_many_users(model.name, None)
                     if wording_of(model.name, text, wording.context_tokens) == wording.of_any_engine():
                         most = None if model.name == STAND_IN else wording.context_tokens
-                        return Model(model.name, text, most, wording)
+                        return Model(model.name.removeprefix(VLLM), text, most, wording)
         return None
 
     async def _locate(self, cell: int) -> tuple[Sequence[str], int]:

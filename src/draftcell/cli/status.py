@@ -7,6 +7,7 @@ import msgspec
 from rich.console import Console
 from rich.text import Text
 
+from draftcell.admin.causes import some
 from draftcell.admin.client import AT_ONCE, STATUS_WITHIN_S, AdminClient
 from draftcell.admin.groups import lacks_copy
 from draftcell.admin.overview import CellView, Overview, overview
@@ -95,6 +96,8 @@ def _show(seen: Overview) -> None:
         f"\n{served} of {len(seen.cells)} cells served, {up} of {len(seen.servers)} servers up, "
         f"{seen.phones:,} phones, {seen.goodput_tokens_s:,.0f} tokens/s"
     )
+    if inexact := [server.name for server in seen.servers if not server.exact]:
+        console.print(f"exact = false on {some(inexact)}: asking again may give another reply", soft_wrap=True)
 
 
 def _row(cell: CellView) -> tuple[str, ...]:

@@ -33,6 +33,7 @@ from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.memory import Conversation, Memory, SealedError
 from draftcell.gateway.stations import NO_MODEL, Model, Stations
+from draftcell.models.names import VLLM
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text
 from draftcell.net.callers import callers
@@ -221,9 +222,11 @@ class Gateway:
             await asyncio.shield(self._looking)
 
     def _listing(self) -> dict[str, object]:
-        return {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
+        listing = {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
+        return listing | ({"exact": False} if self._model.wording.inexact else {})
 
     def _named(self, name: str, models: list[Model]) -> Model:
+        name = name.removeprefix(VLLM)
         for model in models:
             unpinned = model.name.partition("@")[0].rstrip("/")
             if name in {model.name, unpinned, unpinned.rpartition("/")[2], *self._aliases} or "*" in self._aliases:

@@ -1,4 +1,5 @@
 """Models by name: "hash" for the stand-in, `plugin:NAME`, or a Hugging Face model's folder, `NAME` or `NAME@REVISION`.
+After `vllm:`, a Hugging Face model runs in vLLM, and its text is the same as without.
 
 The libraries for real models are optional and slow to import, so they are imported only when one is named.
 """
@@ -17,6 +18,7 @@ from draftcell.extras import optional_imports
 from draftcell.models.base import RankedDrafter, Verifier
 from draftcell.models.elsewhere import Elsewhere
 from draftcell.models.names import PLUGIN as PLUGIN
+from draftcell.models.names import VLLM, runs_apart, takes_trees
 from draftcell.models.ngrams.drafter import NgramDrafter
 from draftcell.models.ngrams.table import Table
 from draftcell.models.published import published_files
@@ -27,7 +29,10 @@ from draftcell.ports import Clock
 from draftcell.settings import ModelSettings
 
 if TYPE_CHECKING:
+    from draftcell.models.plugin.verifier import PluginVerifier
+    from draftcell.models.real.files import ModelFiles
     from draftcell.models.real.model import Model
+    from draftcell.models.vllm.verifier import VllmVerifier
 
 STAND_IN = "hash"
 TEXT_FOLDER = "model/"  # among the files for phones
@@ -41,10 +46,8 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
         return HashVerifier(settings, clock, server)
     if settings.absent:
         return Elsewhere(settings, clock, for_many_users(settings.name, None))
-    if settings.name.startswith(PLUGIN):
-        from draftcell.models.plugin.verifier import PluginVerifier
-
-        return PluginVerifier(settings, clock)
+    if runs_apart(settings.name):
+        return load_engine(settings, clock)
     model = load_model(settings.name, settings.threads, exact=True, context_tokens=settings.context_tokens)
     from draftcell.models.real.local import LocalBackend
     from draftcell.models.real.verifier import RealVerifier
@@ -52,10 +55,25 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
     return RealVerifier(LocalBackend(model, settings), clock)
 
 
+def load_engine(settings: ModelSettings, clock: Clock, forgiving: bool = True) -> "PluginVerifier | VllmVerifier":
+    """The verifier of a model that `runs_apart`. Unless it is `forgiving`, the first failure of a batch is raised."""
+    from draftcell.models.plugin.find import loading
+    from draftcell.models.plugin.verifier import PluginVerifier
+
+    if settings.name.startswith(PLUGIN):
+        return PluginVerifier(settings, clock, forgiving)
+    with _loading(settings.name, weights=False):
+        from draftcell.models.vllm.backend import VllmBackend
+        from draftcell.models.vllm.verifier import VllmVerifier
+
+        with loading(settings.name):
+            return VllmVerifier(VllmBackend(_files(settings.name), settings), clock, forgiving)
+
+
 async def load_tried_verifier(settings: ModelSettings, clock: Clock) -> Verifier:
     """One that may serve. A built-in model has had its trial as it loaded, of every bit of its logits."""
     verifier = load_verifier(settings, clock)
-    if settings.name.startswith(PLUGIN):
+    if runs_apart(settings.name) and settings.exact and not settings.absent:
         await try_engine(verifier, settings.name)
     return verifier
 
@@ -65,9 +83,14 @@ async def try_engine(verifier: Verifier, name: str) -> None:
     from draftcell.models.plugin.interfaces import EngineError
 
     try:
-        await try_briefly(verifier)
+        if name.startswith(VLLM):
+            await cast("VllmVerifier", verifier).try_logits()
+        await try_briefly(verifier, takes_trees(name))
     except (NonconformingError, EngineError) as error:
-        advice = "Quantised weights are the usual cause, and `draftcell conform` tells more"
+        advice = (
+            "Weights of under 32 bits are the usual cause, and `draftcell conform` tells more. "
+            "To serve it without exact replies, set model.exact = false"
+        )
         raise UserError(f"model {name} fails its trial for exact replies: {error}. {advice}") from None
 
 
@@ -80,19 +103,16 @@ def load_text(name: str) -> Text:
 
         return cast("Text", Summed(find_engine(name).text))
     with _loading(name, weights=False):
-        from draftcell.models.real.files import ModelFiles
         from draftcell.models.real.tokenizer import RealText
 
-        return RealText(ModelFiles(name))
+        return RealText(_files(name))
 
 
 def check_weights(name: str) -> None:
     """Raises `UserError` if a model's folder lacks its weights, or they are cut short. None is loaded."""
-    if name != STAND_IN and Path(name).is_dir():
+    if name != STAND_IN and Path(name.removeprefix(VLLM)).is_dir():
         with _loading(name, weights=False):
-            from draftcell.models.real.files import ModelFiles
-
-            ModelFiles(name).check_weights()
+            _files(name).check_weights()
 
 
 def files_for_phones(name: str, text: Text) -> dict[str, bytes]:
@@ -101,9 +121,7 @@ def files_for_phones(name: str, text: Text) -> dict[str, bytes]:
     if name == STAND_IN or name.startswith(PLUGIN):
         return files
     with _loading(name, weights=False):
-        from draftcell.models.real.files import ModelFiles
-
-        return files | {TEXT_FOLDER + path.name: path.read_bytes() for path in ModelFiles(name).text_files}
+        return files | {TEXT_FOLDER + path.name: path.read_bytes() for path in _files(name).text_files}
 
 
 def text_of_files(name: str, files: dict[str, bytes]) -> Text:
@@ -162,14 +180,20 @@ def load_model(name: str, threads: int, *, exact: bool, context_tokens: int = 32
     with _loading(name, weights=True):
         from draftcell.models.real.model import Model
 
-        return Model(name, threads, exact, context_tokens)
+        return Model(name.removeprefix(VLLM), threads, exact, context_tokens)
 
 
 def export_model(name: str) -> bytes:
     with _loading(name, weights=True):
         from draftcell.models.real.export import exported
 
-        return exported(name)
+        return exported(name.removeprefix(VLLM))
+
+
+def _files(name: str) -> "ModelFiles":
+    from draftcell.models.real.files import ModelFiles
+
+    return ModelFiles(name.removeprefix(VLLM))
 
 
 @contextmanager

@@ -20,10 +20,11 @@ class Wording(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     name: Checksum = 0
     context_tokens: Annotated[int, Meta(ge=0, lt=2**31)] = 0
     engine: Checksum = 0  # of its identity. An ask that has this wants no saved reply once the cell gives another.
+    inexact: Annotated[int, Meta(ge=0, le=1)] = 0  # 1 if that engine serves with `exact = false`
 
     def fits(self, other: "Wording | None") -> bool:
         pairs = () if other is None else zip(astuple(self), astuple(other), strict=True)
         return all(ours == theirs or not (ours and theirs) for ours, theirs in pairs)
 
     def of_any_engine(self) -> "Wording":
-        return replace(self, engine=0)
+        return replace(self, engine=0, inexact=0)

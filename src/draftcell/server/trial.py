@@ -1,14 +1,15 @@
-"""A plug-in engine is tried before it first serves. The data folder records the pass, so that a restart is quick.
+"""A plug-in or vLLM is tried before it first serves. The data folder records the pass, so that a restart is quick.
 
 At every start the engine gives its trial replies, whose hash becomes a part of its fingerprint. So one that an
-upgrade of a driver has changed counts as another engine, whatever it says of itself.
+upgrade of a driver has changed counts as another engine, whatever it says of itself. With `exact = false` there is
+no trial, and its replies are no part of its fingerprint, since they may differ at each start.
 """
 
 import logging
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec import Struct
@@ -16,7 +17,8 @@ from msgspec import Struct
 from draftcell.disk.files import write_durably
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
-from draftcell.models.load import PLUGIN, STAND_IN, load_verifier, try_engine
+from draftcell.models.load import STAND_IN, load_engine, load_verifier, try_engine
+from draftcell.models.names import NOT_EXACT, runs_apart
 from draftcell.models.plugin.identity import files_of, identity
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.ports import Clock
@@ -26,6 +28,7 @@ from draftcell.streams import relay_native_writes
 
 if TYPE_CHECKING:
     from draftcell.models.plugin.verifier import PluginVerifier
+    from draftcell.models.vllm.verifier import VllmVerifier
 
 FILE_NAME = "engine-trial"
 REPLIES_FILE_NAME = "engine-replies"
@@ -49,10 +52,14 @@ class TrialRecord:
         """One that may serve."""
         if settings.name != STAND_IN:
             relay_native_writes()
-        if settings.absent or not settings.name.startswith(PLUGIN):
+        if settings.absent or not runs_apart(settings.name):
             return load_verifier(settings, clock, server)
         files = files_of(settings.name)
-        verifier = cast("PluginVerifier", load_verifier(settings, clock, server))
+        verifier = load_engine(settings, clock)
+        if not settings.exact:
+            verifier.fingerprint += NOT_EXACT
+            log.warning("%s: model.exact is false, so asking again may give another reply", server)
+            return verifier
         await self._rehearse(verifier, settings.name)
         line = f"{identity(settings, verifier, files)}\n".encode()
         if not (passed := self._read(FILE_NAME) == line):
@@ -70,7 +77,7 @@ class TrialRecord:
             except OSError as error:
                 log.warning("cannot write %s (%s), so the next start tries the engine again", path, error.strerror)
 
-    async def _rehearse(self, verifier: "PluginVerifier", name: str) -> None:
+    async def _rehearse(self, verifier: "PluginVerifier | VllmVerifier", name: str) -> None:
         kept = decoded(self._read(REPLIES_FILE_NAME), KeptReplies) or KeptReplies()
         try:
             replies = await verifier.rehearse(kept.own)

@@ -65,11 +65,11 @@ def of_peers(peers: Peers, now: float) -> Iterator[Concern]:
             yield Concern("round_trip", f"the round trip to {name} is {seconds * 1000:.0f} ms, and {limit}", about=name)
 
 
-def of_cell(cell: Cell, probes: Probes, now: float) -> Iterator[Concern]:
+def of_cell(cell: Cell, probes: Probes, now: float, exact: bool) -> Iterator[Concern]:
     number, election = cell.settings.id, cell.replica.election
     if cell.context.copy.stalled_s(now) > STALLED_S:
         yield Concern("disk", "the disk has stalled")
-    if count := cell.context.differences:
+    if exact and (count := cell.context.differences):  # with `exact = false`, a failover may well leave two
         found = f"copies of a reply in cell {number} have differed ({count} so far), so an engine is not deterministic"
         yield Concern("texts", found, number)
     if cell.service is not None and cell.service.primary.held_s(now) > PROMISED_WAIT_S:

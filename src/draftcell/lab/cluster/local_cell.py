@@ -14,6 +14,7 @@ from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
 from draftcell.lab.cluster.processes import Child, Children, Ports
 from draftcell.lab.scenario.spec import FIRST_PORT, LONGEST_S, PACKAGED, StationSpec, fleet_for, load_scenario
 from draftcell.lab.shaper.preamble import parse_address
+from draftcell.models.names import VLLM
 from draftcell.settings import ControlSettings, Fleet, ModelSettings, PolicyName, save_fleet
 from draftcell.tomlfile import read_toml, write_toml
 
@@ -45,7 +46,9 @@ def prepare_fleet(
         scenario = replace(scenario, stations=(replace(*scenario.stations or [StationSpec(server=0)], site_disk=True),))
     fresh = fleet_for(scenario, ControlSettings(), count(port or FIRST_PORT))
     if model is not None:
-        fresh = replace(fresh, model=ModelSettings(name=str(Path(model).absolute()) if Path(model).is_dir() else model))
+        folder = model.removeprefix(VLLM)
+        name = model.removesuffix(folder) + str(Path(folder).absolute()) if Path(folder).is_dir() else model
+        fresh = replace(fresh, model=ModelSettings(name=name))
     fleet = read_toml(path, Fleet) if path.exists() else fresh
     if model is not None and fresh.model.name != fleet.model.name:
         raise UserError(f"{path}: its sessions belong to the model {fleet.model.name}, so choose another --data")

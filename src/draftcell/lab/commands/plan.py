@@ -10,14 +10,13 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Annotated
 
-import msgspec
 from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from draftcell.cli.options import within
 from draftcell.engine.prefill.budget import NEW_PART
 from draftcell.errors import UserError
-from draftcell.lab.plan.costs import measure_costs
+from draftcell.lab.plan.costs import Costs, measure_costs
 from draftcell.lab.plan.riders import KINDS, Kind, Target, most_riders, with_prompts
 from draftcell.lab.plan.texts import Recorder, read_samples, record_samples
 from draftcell.lab.scenario.spec import Scenario, load_scenario
@@ -26,6 +25,7 @@ from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.settings import ModelSettings, load_fleet
 from draftcell.textfile import read_text
+from draftcell.tomlfile import read_toml
 
 
 def plan(
@@ -33,6 +33,7 @@ def plan(
     /,
     *,
     fleet: Path | None = None,
+    costs: Path | None = None,
     rate: Annotated[float, within(0.5, 1000)] = 5.0,
     first_token_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=600))] = 2.0,
     arrivals_s: Annotated[float | None, within(0.05, 1000)] = None,
@@ -54,9 +55,11 @@ def plan(
     Parameters
     ----------
     model
-        A model's name, or plugin:NAME. The default is the fleet file's.
+        A model's name, vllm:MODEL or plugin:NAME. The default is the fleet file's.
     fleet
         Take the settings under `[model]` from this fleet file.
+    costs
+        A file from `draftcell measure`, to plan for another machine's engine. No weights are then loaded here.
     rate
         Tokens a second for each rider.
     first_token_s
@@ -86,7 +89,10 @@ def plan(
     if prompt_file and (samples or scenario.replies):
         raise UserError("--prompt-file cannot go with samples or recorded replies, which have their own questions")
 
-    if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
+    given = read_toml(costs, Costs).verifier if costs else None
+    if given is not None:
+        settings = replace(settings, absent=True)
+    elif (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
         print(f"draftcell: this machine has a load of {load:.0f}, so the engine may seem slow", file=sys.stderr)
 
     async def measure(folder: Path) -> tuple[Scenario, int]:
@@ -94,8 +100,8 @@ def plan(
         shared, own = (verifier.text.count(text) if text else 0 for text in (system, prompt))
         if shared + own >= verifier.context_tokens:
             raise UserError(f"the prompt has {shared + own} tokens, and the model takes {verifier.context_tokens}")
-        measured = replace(with_prompts(scenario, shared, own), verifier=await measure_costs(verifier))
-        print("[verifier]", msgspec.toml.encode(measured.verifier).decode(), sep="\n", flush=True)
+        measured = replace(with_prompts(scenario, shared, own), verifier=given or await measure_costs(verifier))
+        print(Costs(verifier=measured.verifier), flush=True)
         if samples is not None:
             if drafter and load_drafter(drafter, settings.threads).tokenizer != verifier.tokenizer:
                 raise UserError(f"--drafter {drafter}: its tokenizer is not the model's")

@@ -41,7 +41,7 @@ def up(
     site_disk
         Give the station a second machine with a disk and no model, on three more ports.
     model
-        A Hugging Face model's name or folder, or plugin:NAME. The default is the hash stand-in.
+        A Hugging Face model's name or folder, vllm:MODEL, or plugin:NAME. The default is the hash stand-in.
     prefix
         NAME=FILE: give the cell a named system prompt; may be repeated.
     policy

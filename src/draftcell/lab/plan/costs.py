@@ -3,14 +3,26 @@
 import asyncio
 from statistics import median
 
+import msgspec
+
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.probe import probes
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.models.base import NO_LIMIT, Job, Verifier
 from draftcell.models.conformance import run_batch
+from draftcell.settings import Table
 
 ROUNDS = 5
+
+
+class Costs(Table, frozen=True, kw_only=True):
+    """The file that `measure` writes and `plan` reads. It is also a table of a scenario."""
+
+    verifier: VerifierSpec
+
+    def __str__(self) -> str:
+        return msgspec.toml.encode(self).decode()
 
 
 async def measure_costs(verifier: Verifier) -> VerifierSpec:

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from threading import Event
@@ -30,7 +30,8 @@ SIGNAL_WEIGHT = 1 / 4  # not nothing, since a request may itself draw the kernel
 # It leads the group, and ends it when the server's end of its input closes. No plug-in's code runs in it, so it acts
 # even if the engine has hung or died, and it keeps the group's number from being used again.
 KEEPER = ("/bin/sh", "-c", "trap '' INT TERM HUP; read _; \"$@\"; kill -s KILL 0", "keeper")
-SWEEP = (sys.executable, "-P", "-m", workers.__name__)  # which it runs first, for workers that have left the group
+OWN_PYTHON = sys.executable, "-P", "-m"
+SWEEP = (*OWN_PYTHON, workers.__name__)  # which it runs first, for workers that have left the group
 
 T = TypeVar("T")
 
@@ -61,10 +62,17 @@ class ClosedError(Exception):
 
 
 class Program:
-    """One module that runs a plug-in's code. It owns how long that first took to load."""
+    """One module or script that runs an engine's code. It owns how long that first took to load."""
 
-    def __init__(self, module: str, closed: Event) -> None:
-        self.module = module
+    def __init__(
+        self,
+        module: str,
+        closed: Event,
+        python: Sequence[str] = OWN_PYTHON,
+        environment: Mapping[str, str] = os.environ,
+    ) -> None:
+        self.command = *python, module
+        self.environment = environment
         self.closed = closed
         self.first_start_s: float | None = None
 
@@ -82,13 +90,12 @@ class Child:
             self._pipe = Connection(near.detach())
             self._keeper = subprocess.Popen((*KEEPER, *SWEEP, self._mark), stdin=subprocess.PIPE, process_group=0)
             with far:
-                command = sys.executable, "-P", "-m", program.module, str(far.fileno())
                 self._process = subprocess.Popen(
-                    command,
+                    (*program.command, str(far.fileno())),
                     stdin=subprocess.DEVNULL,
                     pass_fds=[far.fileno()],
                     process_group=self._keeper.pid,
-                    env=os.environ | {workers.MARK: self._mark},
+                    env={**program.environment, workers.MARK: self._mark},
                 )
             self._pipe.send_bytes(first_message)
         except OSError as error:

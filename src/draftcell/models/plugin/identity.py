@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from draftcell.models.base import Verifier
+from draftcell.models.names import PLUGIN
 from draftcell.models.plugin.find import find_engine, name_and_argument
 from draftcell.settings import ModelSettings
 
@@ -24,11 +25,12 @@ def files_of(model: str) -> list[File]:
     argument names, or those directly in that folder. Call it before the weights load, lest they change in between.
     """
     paths = [path for folder in sys.path for path in Path(folder).glob("*-info/*")]
-    with suppress(TypeError, OSError):  # a class need not have a file
-        paths.append(Path(inspect.getfile(type(find_engine(model)))))
-    _, argument = name_and_argument(model)
-    in_folder = os.path.isdir(argument)  # noqa: PTH112  # a Path reads "" as ".", and raises at a long name
-    paths += Path(argument).glob("*") if in_folder else [Path(argument)]
+    if model.startswith(PLUGIN):  # vLLM's fingerprint is the server's own work, and has its release and its weights
+        with suppress(TypeError, OSError):  # a class need not have a file
+            paths.append(Path(inspect.getfile(type(find_engine(model)))))
+        _, argument = name_and_argument(model)
+        in_folder = os.path.isdir(argument)  # noqa: PTH112  # a Path reads "" as ".", and raises at a long name
+        paths += Path(argument).glob("*") if in_folder else [Path(argument)]
     files = set()
     for path in filter(os.path.isfile, paths):
         with suppress(OSError):

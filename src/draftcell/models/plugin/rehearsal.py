@@ -4,9 +4,9 @@ Sessions record their hash, so these requests must never change. They depend on 
 """
 
 from collections.abc import Callable, Sequence
+from typing import Protocol
 
 from draftcell.models.base import NO_LIMIT, Job, Part
-from draftcell.models.plugin.worker import Traits
 from draftcell.protocol.phone import Request
 
 REPLY_TOKENS = 24
@@ -19,6 +19,23 @@ Work = tuple[Job, tuple[Part, ...]]  # a job, and the parts of its request
 Tokens = list[list[int]]
 
 
+class Limits(Protocol):
+    """Those of an engine's traits that a rehearsal keeps within."""
+
+    @property
+    def vocabulary(self) -> int: ...
+    @property
+    def end_tokens(self) -> frozenset[int]: ...
+    @property
+    def context_tokens(self) -> int: ...
+    @property
+    def cache_tokens(self) -> int: ...
+    @property
+    def cache_sequences(self) -> int: ...
+    @property
+    def max_batch_tokens(self) -> int: ...
+
+
 class Rehearsal:
     """Owns the latest replies. They are the drafts for the next, so an engine that is as it was needs one batch."""
 
@@ -27,7 +44,7 @@ class Rehearsal:
         self.replies = earlier if len(earlier) == len(REQUESTS) else [[] for _ in REQUESTS]
 
     def run(
-        self, traits: Traits, max_batch: int, attempt: Callable[[list[Work]], Tokens], forget: Callable[[bytes], None]
+        self, traits: Limits, max_batch: int, attempt: Callable[[list[Work]], Tokens], forget: Callable[[bytes], None]
     ) -> Tokens:
         """Blocks. The engine's cache must be empty, and is left so."""
         longest = max(sum(part.tokens for part in parts) for parts in self._parts) + REPLY_TOKENS
@@ -44,7 +61,7 @@ class Rehearsal:
         self.replies = replies
         return replies
 
-    def _next_job(self, traits: Traits, number: int, reply: list[int]) -> Job | None:
+    def _next_job(self, traits: Limits, number: int, reply: list[int]) -> Job | None:
         parts, position = self._parts[number], len(reply)
         left = min(REPLY_TOKENS, traits.context_tokens - sum(part.tokens for part in parts)) - position
         if left <= 0 or not traits.end_tokens.isdisjoint(reply):

@@ -1,6 +1,8 @@
 """Finds a model's files. The hub is asked only for what the cache lacks, so a restart needs no outside service."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
+from hashlib import file_digest, sha256
 from pathlib import Path
 from typing import Any
 from zipfile import is_zipfile
@@ -13,6 +15,7 @@ from draftcell.textfile import LFS_POINTER, NOT_FETCHED, read_text
 
 _TOKENIZER = "tokenizer.json"
 _SETTINGS = ["*config.json", "special_tokens_map.json", "added_tokens.json", "*.jinja"]
+_WEIGHTS = ["model*.safetensors", "model.safetensors.index.json"]
 _MOST_CHARS = 256 << 20
 
 
@@ -62,15 +65,27 @@ class ModelFiles:
             weights.data = weights.data.clone()
         return network
 
+    def fetch_weights(self) -> str:
+        """Puts the weights in the folder, for another program to load. Returns a digest of their files."""
+        if self._repository and not self._weight_files():
+            snapshot_download(self._repository, revision=self.folder.name, allow_patterns=_WEIGHTS)
+        self.check_weights()
+        with ThreadPoolExecutor() as threads:
+            return sha256("".join(threads.map(_digest, self._weight_files())).encode()).hexdigest()
+
     def check_weights(self) -> None:
+        if not (paths := self._weight_files()):
+            raise UserError(f"{self.folder}: some of the model's weights are missing")
+        for path in paths:
+            _check_weights(path)
+
+    def _weight_files(self) -> list[Path]:
+        """The first whole set of them, if there is one."""
         indexes = (json.loads(path.read_text("utf-8")) for path in self.folder.glob("*.index.json"))
         sets = [{self.folder / "model.safetensors"}, {self.folder / "pytorch_model.bin"}]
         sets += [{self.folder / name for name in index.get("weight_map", {}).values()} for index in indexes]
         whole = [each for each in sets if all(path.exists() for path in each)]
-        if not whole:
-            raise UserError(f"{self.folder}: some of the model's weights are missing")
-        for path in sorted(whole[0]):
-            _check_weights(path)
+        return sorted(whole[0]) if whole else []
 
     def _load(self, loader: Any, **options: object) -> Any:
         try:
@@ -79,6 +94,11 @@ class ModelFiles:
             if not self._repository:
                 raise
         return loader.from_pretrained(self._repository, revision=self.folder.name, **options)
+
+
+def _digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return file_digest(file, "sha256").hexdigest()
 
 
 def _check_text(path: Path) -> None:

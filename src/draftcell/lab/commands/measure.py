@@ -1,0 +1,56 @@
+"""`draftcell measure`"""
+
+import asyncio
+import sys
+from contextlib import redirect_stdout
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from draftcell.cli.conform import PROMPT_TOKENS, REPLY_TOKENS, PromptTokens, ReplyTokens, conforms
+from draftcell.lab.plan.costs import Costs, measure_costs
+from draftcell.models.load import load_verifier
+from draftcell.net.clock import RealClock
+from draftcell.settings import ModelSettings, load_fleet
+
+
+def measure(
+    model: str | None = None,
+    /,
+    *,
+    fleet: Path | None = None,
+    prompt_tokens: PromptTokens = PROMPT_TOKENS,
+    reply_tokens: ReplyTokens = REPLY_TOKENS,
+) -> None:
+    """Check that an engine's replies are exact, as `conform` does, and print what its batches cost on this machine.
+
+    The output is a scenario's `[verifier]` table, which `plan --costs` also takes. The trials' lines go to standard
+    error. It exits 1 if the engine is not exact, and prints the costs even so. Run it on an idle server.
+
+    Example: `draftcell measure vllm:Qwen/Qwen3-8B --fleet fleet.toml > costs.toml`
+
+    Parameters
+    ----------
+    model
+        A model's name, vllm:MODEL or plugin:NAME. The default is the fleet file's.
+    fleet
+        Take the settings under `[model]` from this fleet file.
+    prompt_tokens
+        The length of the trials' longest prompt.
+    reply_tokens
+        The length of their longest reply.
+    """
+    settings = load_fleet(fleet).model if fleet else ModelSettings()
+    settings = replace(settings, name=model or settings.name, absent=False)
+    with redirect_stdout(sys.stderr):
+        exact = conforms(settings, None, prompt_tokens, reply_tokens)
+    fingerprint, costs = asyncio.run(_costs(settings))
+    print(f"# {' '.join(fingerprint.split())}")
+    print("# Its replies are exact." if exact else "# Its replies are NOT exact, so it needs model.exact = false.")
+    print(costs, end="")
+    sys.exit(not exact)
+
+
+async def _costs(settings: ModelSettings) -> tuple[str, Costs]:
+    verifier = load_verifier(settings, RealClock())
+    return verifier.fingerprint, Costs(verifier=await measure_costs(verifier))
