@@ -105,7 +105,7 @@ class ArchiveReader(Protocol):
         """The sessions with those stamps. A call may scan each span that has one of them."""
 
     def owned_by(self, owners: Collection[bytes], /) -> list[Piece]:
-        """All the sessions of the phones with these hashes (`sessions.erasures.owner`), and perhaps a few others."""
+        """All the sessions whose phone or user has such a hash (`sessions.erasures.owner`), and a few others."""
 
     def latest(self, since: int, most: int) -> list[Piece]:
         """The last session of each phone served in that stamp's line since then, for the most recent phones."""

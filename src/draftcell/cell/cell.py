@@ -349,9 +349,11 @@ class Cell:
         if type(message) is Alive and message.stamp is None and not message.lost:
             self._send_status(connection, now)  # the phone wants to know whether its radio works
         elif type(message) is Enquire:
-            erasures = tuple(self.context.copy.table.erasures.ids(owner(connection.phone)))
+            known = self.context.copy.table.erasures
+            erasures = tuple(known.ids(owner(connection.phone)))
+            marks = {user: known.mark(user) for user in message.users}
             key = sealing_key(self._resources.fleet_id, connection.phone, erasures)
-            connection.send(encode(Kept(message.serial, self._resources.fleet.retention_s, erasures, key)))
+            connection.send(encode(Kept(message.serial, self._resources.fleet.retention_s, erasures, key, marks)))
 
     def departed(self, connection: PhoneConnection) -> None:
         self.relay.end(connection)

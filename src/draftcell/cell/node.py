@@ -177,7 +177,7 @@ class Node:
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""
         self._peers.greeting.fleet = f"fleet {fleet}.{generation}, with its records {records}"
-        self.fleet_id = self.resources.fleet_id = fleet
+        self.fleet_id = self.resources.fleet_id = self.erasures.fleet = fleet
         self.resources.generation = generation
 
     def drain(self, stopping: bool = False) -> None:

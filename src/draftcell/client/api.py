@@ -3,9 +3,10 @@
 import asyncio
 import math
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -36,7 +37,7 @@ from draftcell.models.text import ReplyText, Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import Finish, Kept, Request
+from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Request
 from draftcell.protocol.wording import Wording
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
@@ -109,6 +110,11 @@ class Reply(Listener):
     def erasures(self) -> tuple[bytes, ...]:
         """For `Kept.spares`, once it is admitted."""
         return self._session.erasures
+
+    @property
+    def marks(self) -> tuple[Mark, ...]:
+        """Likewise, if its request names a user."""
+        return self._session.marks
 
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
@@ -387,27 +393,33 @@ class Client:
     def holds_text(self) -> bool:
         return self._phone.holds_text
 
-    async def forget_erased(self) -> Kept:
+    async def forget_erased(self, users: Collection[bytes] = ()) -> Kept:
         """Ask the cell what it still keeps of this phone's sessions, and drop the client's own copies of the rest.
 
         The answer covers every erasure that ended before the call. A phone that is denied, or has had no answer for
-        a while, drops all of its text.
+        a while, drops all of its text. It has the marks of those `users`, and of any whose text the client holds.
         """
-        first = self._phone.enquiries + 1
+        first, wanted = self._phone.enquiries + 1, {*users, *self._phone.users}
+        marks: dict[bytes, bytes] = {}
         try:
             async with self._patiently(), self._enquiring:
-                while self._kept.serial < first:
-                    await self._enquire()
+                while wanted or self._kept.serial < first:
+                    asked = tuple(islice(wanted, MOST_USERS))
+                    if await self._enquire(asked) == self._kept.serial:  # even if its server knows of no marks
+                        wanted.difference_update(asked)
+                    if self._kept.serial >= first:
+                        marks |= self._kept.marks
+                        wanted.difference_update(marks)
         except DeniedError:
             self._told_at = -math.inf
             raise
         finally:
             if untold := self._clock.time() > self._told_at + UNTOLD_S:
                 self._key = None
-            self._phone.forget(NOTHING_KEPT if untold else self._kept)
+            self._phone.forget(NOTHING_KEPT if untold else replace(self._kept, marks=marks))
             if self._phone.session is None:
                 self._reply = None
-        return self._kept
+        return replace(self._kept, marks=marks)
 
     @property
     def has_key(self) -> bool:
@@ -417,15 +429,17 @@ class Client:
         """To seal the text of replies that came after just those. `forget_erased` fetches it, and drops it."""
         return self._key if {*erasures} == {*self._kept.erasures} else None
 
-    async def _enquire(self) -> None:
+    async def _enquire(self, users: tuple[bytes, ...]) -> int:
+        """Returns its serial, once any answer has come or it is time to ask again."""
         await asyncio.sleep(max(self._enquire_at - self._clock.time(), 0))
         await self._link()
         self._enquire_at = self._clock.time() + ENQUIRY_GAP_S
         self._answered.clear()
-        self._phone.enquire()
+        serial = self._phone.enquire(users)
         with suppress(TimeoutError):
             async with asyncio.timeout(ENQUIRE_AGAIN_S):
                 await self._answered.wait()
+        return serial
 
     def _told(self, kept: Kept) -> None:
         if kept.serial > self._kept.serial:

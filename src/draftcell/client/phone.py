@@ -114,12 +114,19 @@ class Phone:
     def holds_text(self) -> bool:
         return self._latest is not None or bool(self.quoter.earlier)
 
+    @property
+    def users(self) -> set[bytes]:
+        """Those whom it has asked for, and still holds text of."""
+        marks = [each.marks for each in self.quoter.earlier] + ([self._latest.marks] if self._latest else [])
+        return {user for each in marks for user, _ in each}
+
     def forget(self, kept: Kept) -> None:
         """Drop what it has of sessions that are over, and that the cell has erased or may have expired."""
         now, latest, drafter = self._clock.time(), self._latest, self._drafter
         self._places.forget(kept.erasures)
-        self.quoter.earlier = [each for each in self.quoter.earlier if kept.spares(each.erasures, now - each.at)]
-        if latest is not None and latest.over and not kept.spares(latest.erasures, now - latest.advanced_at):
+        earlier = self.quoter.earlier
+        self.quoter.earlier = [each for each in earlier if kept.spares(each.erasures, now - each.at, each.marks)]
+        if latest and latest.over and not kept.spares(latest.erasures, now - latest.advanced_at, latest.marks):
             self._latest = None
             with suppress(Exception):  # a drafter keeps its text until it is given another, and may fail at any call
                 if isinstance(drafter, RankedDrafter):
@@ -227,9 +234,9 @@ class Phone:
             line.prefixes = held if held.version == texts.version else texts
             self.quoter.prefixes = self.links.prefixes(held) or (held if self.links.epoch else line.prefixes)
 
-    def enquire(self) -> int:
+    def enquire(self, users: tuple[bytes, ...] = ()) -> int:
         self.enquiries += 1
-        self.links.send(encode(Enquire(self.enquiries)))
+        self.links.send(encode(Enquire(self.enquiries, users)))
         return self.enquiries
 
     def prefixes(self) -> Prefixes | None:

@@ -13,7 +13,7 @@ from draftcell.models.chats import common_length
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_BLOCKS, MAX_QUOTES
 from draftcell.protocol.marks import MARKED
-from draftcell.protocol.phone import Ask, Blocks, Compose, Named, Passage, Request, Said
+from draftcell.protocol.phone import Ask, Blocks, Compose, Mark, Named, Passage, Request, Said
 
 SESSIONS_KEPT = 8
 LEAST_CHARS = 32  # a quote costs about this many bytes
@@ -26,6 +26,7 @@ class Earlier(NamedTuple):
     erasures: tuple[bytes, ...]
     at: float
     secret: bytes  # of its circle, outside which it is never used
+    marks: tuple[Mark, ...]
 
 
 class Quoter:
@@ -38,12 +39,18 @@ class Quoter:
         self.text = text
 
     def remember(
-        self, session: bytes, request: Request, tokens: Sequence[int], erasures: tuple[bytes, ...] = (), at: float = 0.0
+        self,
+        session: bytes,
+        request: Request,
+        tokens: Sequence[int],
+        erasures: tuple[bytes, ...] = (),
+        at: float = 0.0,
+        marks: tuple[Mark, ...] = (),
     ) -> None:
         """A turn takes the place of those that it continues, so that one conversation pushes out no other."""
         secret, prefix = request.secret, request.prefix
         others = [each for each in self.earlier if each.secret != secret or each.blocks != prefix[: len(each.blocks)]]
-        self.earlier = [Earlier(session, request.blocks, tokens, erasures, at, secret), *others][:SESSIONS_KEPT]
+        self.earlier = [Earlier(session, request.blocks, tokens, erasures, at, secret, marks), *others][:SESSIONS_KEPT]
 
     def split(self, text: str, secret: bytes = b"") -> tuple[tuple[str, ...], str]:
         """A prefix and a prompt for a text that may carry on an earlier one, or begin with a named prefix."""

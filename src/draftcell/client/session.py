@@ -24,6 +24,7 @@ from draftcell.protocol.phone import (
     Doubted,
     Finish,
     Leave,
+    Mark,
     NamingAdmit,
     OtherModel,
     Refuse,
@@ -107,6 +108,7 @@ class Session:
         self.request = request
         self.id: bytes | None = None  # known once admitted
         self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
+        self.marks: tuple[Mark, ...] = ()  # of its user, if it has one, when it was admitted
         self.cached = 0  # tokens of the prompt, if the request has a circle
         self.tokens: list[int] = []  # final
         self.finish = Finish.NOT_YET
@@ -346,8 +348,10 @@ class Session:
             self.id = self._place.session = admit.session
             if isinstance(admit, NamingAdmit):
                 self.erasures, self.cached = admit.erasures, admit.cached
+                self.marks = () if self.request.user is None else ((self.request.user, admit.mark),)
             self._place.erasures = self.erasures
-            self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, self._clock.time())
+            now = self._clock.time()
+            self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, now, self.marks)
             self._listener.admitted()
         if moved and self._place.length:
             self._places.store(self._place)

@@ -45,8 +45,7 @@ class SegmentReader:
         return self._read(choose)
 
     def owned_by(self, owners: Collection[bytes]) -> list[Piece]:
-        keys = [index.key(owner) for owner in owners]
-        return self._read(lambda segment: _having(segment.rows, "owner", keys))
+        return self._read(lambda segment: index.with_owners(segment.rows, owners))
 
     def latest(self, since: int, most: int) -> list[Piece]:
         last: list[tuple[Segment, Row]] = []

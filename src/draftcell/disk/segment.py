@@ -160,7 +160,8 @@ class Segment:
         return bytes(data), rows, dead
 
     def _row(self, piece: Piece, place: int, size: int) -> Row:
-        facts = index.key(owner(_head(piece).phone)), checksum(piece.session, version_of(piece))
+        head = _head(piece)
+        facts = index.owner_key(owner(head.phone), head.request.user), checksum(piece.session, version_of(piece))
         return index.key(piece.session) * PLACES + place, size, piece.touched - self.since, *facts
 
     def stored(self, rows: list[Row]) -> list[tuple[Row, Piece]]:

@@ -25,11 +25,14 @@ from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Ack, Admit, Draft, Error, NamingAdmit, Resume, stamp
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
-from draftcell.sessions.erasures import ID_BYTES, unpack
+from draftcell.sessions.erasures import ID_BYTES, Erasures, owner, unpack
 from draftcell.sessions.session import Session
 
 
-def _admit(ticket: int, session: Session, cached: int, room: int) -> Admit:
+def _admit(ticket: int, session: Session, cached: int, room: int, erasures: Erasures) -> Admit:
+    if (user := session.head.request.user) is not None:  # whose own erasures are not the phone's to know
+        own = tuple(erasures.ids(owner(session.head.phone)))
+        return NamingAdmit(ticket, session.id, own, cached, room, erasures.mark(user))
     named = tuple(unpack(session.named, ID_BYTES))
     more = bool(named or session.head.request.circle)
     return NamingAdmit(ticket, session.id, named, cached * more, room) if more or room else Admit(ticket, session.id)
@@ -85,7 +88,7 @@ class CellScheduler:
             self.deadlines.started(seat.number, excused_s, seat.staff and not session.tokens)
             self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
-        self.outbox.post(connection, _admit(seat.ticket, session, seat.cached, self.placement.room_of(session.id)))
+        self._post_admission(connection, seat.ticket, session, seat.cached)
         self._acks.write(seat, order, now, stamp(now))
 
     def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
@@ -110,7 +113,11 @@ class CellScheduler:
         session.rank = self.primary.next_rank(session.rank)
         self.primary.doubt.clear(session)
         self.touch(session)
-        self.outbox.post(connection, _admit(ticket, session, cached, self.placement.room_of(session.id)))
+        self._post_admission(connection, ticket, session, cached)
+
+    def _post_admission(self, connection: PhoneConnection, ticket: int, session: Session, cached: int) -> None:
+        room = self.placement.room_of(session.id)
+        self.outbox.post(connection, _admit(ticket, session, cached, room, self.primary.table.erasures))
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
         """Send what is saved of a session that can have no turn, and so takes no seat."""

@@ -5,9 +5,10 @@ from typing import Annotated
 from msgspec import Meta, field
 
 from draftcell.protocol.message import Message
+from draftcell.protocol.phone import OWNER_BYTES as OWNER_BYTES
 from draftcell.protocol.ranges import Seconds, Serial
 
-OWNER_BYTES, ID_BYTES = 12, 8
+ID_BYTES = 8
 ERASURE_BYTES = OWNER_BYTES + ID_BYTES
 PARTS, SUM_BYTES = 256, 8
 MOST_WANTED = 32  # parts in one message: 250 kB of a set of 100,000

@@ -1,6 +1,7 @@
 """Messages between a phone and a server: MessagePack arrays that start with a tag, one in each WebSocket frame."""
 
 import hashlib
+from collections.abc import Iterable
 from enum import IntEnum
 from itertools import pairwise
 from typing import Annotated
@@ -13,7 +14,9 @@ from draftcell.protocol.wording import Wording
 
 VERSION = 1
 SESSION_ID_BYTES = 12
+OWNER_BYTES = 12  # of the hash that stands for a name
 USUAL_REQUEST_FIELDS = 5
+MOST_USERS = 64  # in one enquiry
 NOTICE_MARK = "\ufdd2"  # in a request, this and a notice's version stand for its text
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
 
@@ -24,6 +27,8 @@ Hash = Annotated[int, Meta(ge=0, lt=2**32)]
 StopString = Annotated[str, Meta(min_length=1, max_length=limits.MAX_STOP_CHARS)]
 Credential = Annotated[str, Meta(min_length=1, max_length=limits.MAX_CREDENTIAL_CHARS)]
 SessionId = Annotated[bytes, Meta(min_length=SESSION_ID_BYTES, max_length=SESSION_ID_BYTES)]
+User = Annotated[bytes, Meta(min_length=OWNER_BYTES, max_length=OWNER_BYTES)]  # a hash of the name in a label
+Mark = tuple[bytes, bytes]  # a user, and a value that changes at each of her erasures
 
 
 class Finish(IntEnum):
@@ -58,6 +63,8 @@ class Circle(Struct, array_like=True, frozen=True, gc=False):
     secret: Annotated[bytes, Meta(min_length=16, max_length=32)]
     chars: Count = 0  # at the start of the text, that they may share
     erasures: tuple[bytes, ...] | None = None  # for text from a phone's memory: any other erasure of it stops the ask
+    user: User | None = None  # whom a gateway asks for. Her erasure takes the session too, but she gains no access.
+    mark: bytes | None = None  # as `erasures` is for the phone, but of that user
 
 
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
@@ -88,6 +95,10 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     @property
     def secret(self) -> bytes:
         return self.circle.secret if self.circle else b""
+
+    @property
+    def user(self) -> bytes | None:
+        return self.circle.user if self.circle else None
 
     @property
     def common(self) -> int:
@@ -264,6 +275,7 @@ class Enquire(Message, tag=10):
     """Any server answers with `Kept`. It needs no seat, and does not disturb a session."""
 
     serial: Count
+    users: Annotated[tuple[User, ...], Meta(max_length=MOST_USERS)] = ()  # whose marks it wants
 
 
 class Look(Message, tag=11):
@@ -299,6 +311,7 @@ class NamingAdmit(Admit, tag=17):
     erasures: tuple[bytes, ...] = ()  # the ids of those that were known when the session was made, and so spare it
     cached: int = 0  # tokens of the prompt that were not prefilled for this request
     room: Count = 0  # the most tokens that the session can take of a cache
+    mark: bytes = b""  # of the request's user, if it has one
 
 
 class Ack(Message, tag=18):
@@ -397,9 +410,13 @@ class Kept(Message, tag=26):
     retention_s: int
     erasures: tuple[bytes, ...]  # the id of each erasure of this phone
     key: bytes = b""  # to seal those copies with. No server gives it again after another erasure.
+    marks: dict[bytes, bytes] = {}  # of the users that the enquiry named
 
-    def spares(self, named: tuple[bytes, ...], age_s: float) -> bool:
-        return age_s < self.retention_s and set(self.erasures).issubset(named)
+    def spares(self, named: tuple[bytes, ...], age_s: float, marks: Iterable[Mark] = ()) -> bool:
+        """Whether the cell still keeps a session that was admitted with those erasures and marks."""
+        if age_s >= self.retention_s or not set(self.erasures).issubset(named):
+            return False
+        return all(self.marks.get(user, mark) == mark for user, mark in marks)
 
 
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
@@ -478,7 +495,9 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
     switched = (generation,) if generation else ()
     decoding = () if request.decoding is None else (request.decoding,)
     circle = () if request.circle is None else (request.circle.secret,)
-    return hashlib.sha256(encode(fields + request.prefix + switched + decoding + circle)).digest()[:SESSION_ID_BYTES]
+    user = () if request.user is None else (request.user,)
+    named = fields + request.prefix + switched + decoding + circle + user
+    return hashlib.sha256(encode(named)).digest()[:SESSION_ID_BYTES]
 
 
 def sealing_key(fleet: str, phone: str, erasures: tuple[bytes, ...]) -> bytes:

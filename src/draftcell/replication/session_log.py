@@ -172,7 +172,7 @@ class SessionLog:
         """An erasure of these owners has become known. Returns the sessions that go."""
         gone, self._purge = self.table.erase(names), True
         self._compact([], erased=gone)
-        if later := [each.piece(0) for each in gone if self.births.spare(self.table.erasures, each.head.phone, each)]:
+        if later := [each.piece(0) for each in gone if self.births.spare(self.table.erasures, each.head, each)]:
             self.save(list(filter(self.table.merge, later)))  # they began after it, and so come back naming it
         return [session for session in gone if session.id not in self.table.sessions]
 

@@ -15,8 +15,8 @@ from typing import NamedTuple
 from draftcell.ports import Clock
 from draftcell.protocol.erasures import MOST_AGES, Moment
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Piece
-from draftcell.sessions.erasures import CLOCK_RATE, ID_BYTES, Erasures, owner, unpack
+from draftcell.protocol.peer import Head, Piece
+from draftcell.sessions.erasures import CLOCK_RATE, Erasures
 from draftcell.sessions.session import Session, version_of
 
 MOST_BIRTHS = 200 * MAX_SEATS
@@ -85,14 +85,14 @@ class Births:
             for key, _ in list(takewhile(old, births.items())):
                 del births[key]
 
-    def spare(self, erasures: Erasures, phone: str, copy: Session | Piece, age_s: float = inf) -> bool:
+    def spare(self, erasures: Erasures, head: Head, copy: Session | Piece, age_s: float = inf) -> bool:
         """If the session began after all of the erasures that this copy does not name, the copy now names them."""
         if copy.finish:
             age_s = min(age_s, self._age_s(self._finished.get(_text_key(copy))))
-        at, unnamed = self._clock.time() - age_s, {*erasures.ids(owner(phone))} - {*unpack(copy.named, ID_BYTES)}
-        if not unnamed or copy.left or any(erasures.made_by.get(owner(phone) + each, inf) >= at for each in unnamed):
+        at, unnamed = self._clock.time() - age_s, erasures.unnamed(head.phone, copy.named, head.request.user)
+        if not unnamed or copy.left or any(erasures.made_by.get(erasure, inf) >= at for erasure in unnamed):
             return False
-        copy.named = erasures.named(phone)
+        copy.named = erasures.named(head.phone, head.request.user)
         return True
 
     def _birth(self, age_s: float, asked: Moment) -> Birth:

@@ -3,6 +3,8 @@
 An erasure is an owner's hash and a random id. It has no time. A session names the erasures of its owner that were known
 when it was made, and is dead wherever another is known. Its primary may add those that provably came before it.
 
+A gateway's session may have a second owner, the user whom its caller named. Either one's erasure takes it.
+
 The set is kept in 256 parts, by the first byte of the owner's hash, and each part has a checksum. Two copies compare
 those sums, and send only the parts that differ. Erasures are always packed end to end, at 20 bytes each.
 """
@@ -29,6 +31,12 @@ NO_SUMS = EMPTY_SUM * PARTS
 def owner(phone: str) -> bytes:
     """Stands for a phone where its name should not be kept."""
     return hashlib.sha256(phone.encode()).digest()[:OWNER_BYTES]
+
+
+def owners_of(phone: str, user: bytes | None) -> list[bytes]:
+    """Whose erasures take a session of that phone and user."""
+    own = owner(phone)
+    return [own] if user is None or user == own else [own, user]
 
 
 def unpack(packed: bytes, size: int = ERASURE_BYTES) -> list[bytes]:
@@ -68,6 +76,7 @@ class Erasures:
 
     def __init__(self, packed: bytes = b"") -> None:
         self.sums = NO_SUMS
+        self.fleet = ""  # its id, which is random, and shown to no phone
         self.listeners: list[Callable[[bytes], object]] = []  # each is given the new erasures, from inside `add`
         self.made_by: dict[bytes, float] = {}  # for some of the erasures: a later moment, on this process's clock
         self._parts = [b""] * PARTS
@@ -91,14 +100,28 @@ class Erasures:
                 found.append(part[at + OWNER_BYTES : at + ERASURE_BYTES])
         return found
 
-    def named(self, phone: str) -> bytes:
-        """What a session of that phone names if it is made now. It is empty for a phone that was never erased."""
-        return b"".join(self.ids(owner(phone))) if self else b""
+    def against(self, phone: str, user: bytes | None = None) -> list[bytes]:
+        """The whole erasures that take a session of that phone and user, unless it names them."""
+        return [name + each for name in owners_of(phone, user) for each in self.ids(name)] if self else []
 
-    def dead(self, phone: str, named: bytes, origin: Origin | None = None) -> bool:
-        """Whether an erasure of that phone is known that its session does not name."""
-        unnamed = set(self.ids(owner(phone))).difference(unpack(named, ID_BYTES)) if self else ()
-        return any(reaches(erasure_id, origin) for erasure_id in unnamed)
+    def named(self, phone: str, user: bytes | None = None) -> bytes:
+        """What such a session names if it is made now. It is empty for owners who were never erased."""
+        return b"".join(erasure[OWNER_BYTES:] for erasure in self.against(phone, user))
+
+    def unnamed(self, phone: str, named: bytes, user: bytes | None = None) -> list[bytes]:
+        ids = set(unpack(named, ID_BYTES))
+        return [erasure for erasure in self.against(phone, user) if erasure[OWNER_BYTES:] not in ids]
+
+    def dead(self, phone: str, named: bytes, origin: Origin | None = None, user: bytes | None = None) -> bool:
+        """Whether an erasure of its owners is known that the session does not name."""
+        if not self:
+            return False
+        return any(reaches(erasure[OWNER_BYTES:], origin) for erasure in self.unnamed(phone, named, user))
+
+    def mark(self, user: bytes) -> bytes:
+        """Changes at each erasure of that user. Any phone may ask for it, so it does not show whether there was one."""
+        erased = b"".join([self.fleet.encode(), user, *self.ids(user)])
+        return hashlib.sha256(erased).digest()[:ID_BYTES]
 
     def note_ages(self, ages_s: dict[bytes, float], now: float) -> None:
         """Those erasures are at least so old. Call before they are added."""

@@ -75,7 +75,7 @@ class Table:
 
     def open(self, session_id: bytes, head: Head) -> Session:
         session = self.sessions[session_id] = Session(session_id, head, array(TOKEN_TYPE), Finish.NOT_YET, self.clock)
-        session.named = self.erasures.named(head.phone)
+        session.named = self.erasures.named(head.phone, head.request.user)
         return session
 
     def touch(self, session: Session) -> Piece:
@@ -122,7 +122,7 @@ class Table:
         session = session or self.hold(piece.session)
         if (head := session.head if session else piece.head) is None:
             return False
-        if self.erased(head.phone, piece) and not (session and self._spared_with(session, piece)):
+        if self._dead(head, piece) and not (session and self._spared_with(session, piece)):
             return True
         if session is None:
             if not piece.start:
@@ -193,17 +193,24 @@ class Table:
             self._drop([each for each in self._referred_to() if lines.expired(each.touched, marks)])
 
     def erased(self, phone: str, copy: Session | Piece) -> bool:
-        return self.erasures.dead(phone, copy.named, copy.origin)
+        """Of a session of that phone, or of a piece from its start."""
+        return self._dead(copy.head, copy) if copy.head else self.erasures.dead(phone, copy.named, copy.origin)
 
     def erase(self, owners: Collection[bytes]) -> list[Session]:
         """Call when an erasure of these has become known. Returns the sessions that go."""
-        gone = [each for each in self.owned_by(owners) if self.erased(each.head.phone, each)]
+        gone = [each for each in self.erasable_by(owners) if self._dead(each.head, each)]
         self._drop(gone)
         return gone
 
-    def owned_by(self, owners: Collection[bytes]) -> list[Session]:
+    def erasable_by(self, owners: Collection[bytes]) -> list[Session]:
+        """The sessions whose phone or user is one of these."""
         pieces = reader.owned_by(owners) if (reader := self.archive.reader) else []
-        return [session for session in self._with_memory(pieces) if owner(session.head.phone) in owners]
+        sessions = self._with_memory(pieces)
+        return [each for each in sessions if owner(each.head.phone) in owners or each.head.request.user in owners]
+
+    def owned_by(self, owners: Collection[bytes]) -> list[Session]:
+        """The sessions of these phones. Any phone can name any user, so that gives no one a session."""
+        return [session for session in self.erasable_by(owners) if owner(session.head.phone) in owners]
 
     def clear(self) -> None:
         self.sessions.clear()
@@ -282,11 +289,14 @@ class Table:
                 self.sessions[session.id] = session
         return list(self.sessions.values())
 
+    def _dead(self, head: Head, copy: Session | Piece) -> bool:
+        return self.erasures.dead(head.phone, copy.named, copy.origin, head.request.user)
+
     def _spared_with(self, session: Session, piece: Piece) -> bool:
         """The piece goes on with a copy that was spared, and its sender had yet to hear of the erasure."""
         if not self.births or piece.rank != session.rank:
             return False
-        return self.births.spare(self.erasures, session.head.phone, piece)
+        return self.births.spare(self.erasures, session.head, piece)
 
     def awaited(self, name: bytes) -> Session | None:
         if name != waits.LATEST_NOTICE:

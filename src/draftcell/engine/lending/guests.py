@@ -133,8 +133,9 @@ class GuestTexts:
     def erase(self, owners: Container[bytes], now: float) -> None:
         """Their primaries may be gone, and so never say that these have ended."""
         for cell, guest in self.cells.items():
-            for session in [session for session, text in guest.texts.items() if text.entry.owner in owners]:
-                self.forget(cell, session, now)
+            for session, text in list(guest.texts.items()):
+                if text.entry.owner in owners or text.request.user in owners:
+                    self.forget(cell, session, now)
         self._prefill.cache.erase(owners)
 
     def count_on(self, cell: int, kept: bool, now: float) -> None:

@@ -95,6 +95,8 @@ class Cache:
         entry.owner = owner or entry.owner
         for each in parts[request.public :] if owner else ():
             each.senders.add(owner)
+            if request.user is not None:
+                each.senders.add(request.user)
         prompt_tokens, reply = sum(part.tokens for part in parts), array(TOKEN_TYPE) if tokens is None else tokens
         longest = min(request.max_tokens, self._verifier.context_tokens - prompt_tokens)
         text = CachedText(entry, parts[:-1], request, reply, prompt_tokens, longest)

@@ -31,10 +31,10 @@ class Births:
         primary, table, returning = self._scheduler.primary, self._scheduler.primary.table, set[bytes]()
         if not (births := table.births):
             return returning
-        for session in table.owned_by(owners):
+        for session in table.erasable_by(owners):
             taken, piece = session.rank[0] == primary.membership.record.term, session.piece(0)
             whole = taken or (primary.occupant.open and primary.doubt.whole(session))
-            if whole and births.spare(table.erasures, session.head.phone, piece, births.age_s(session.id)):
+            if whole and births.spare(table.erasures, session.head, piece, births.age_s(session.id)):
                 piece.rank = primary.next_rank(session.rank)
                 if session.finish:
                     session.rank, session.named = piece.rank, piece.named

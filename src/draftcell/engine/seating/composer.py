@@ -121,7 +121,9 @@ class Composer:
             return request
         if not set(self._table.erasures.ids(owner(phone))).issubset(circle.erasures):
             raise ErasedTextError("this phone's sessions have been erased since it recalled that text")
-        return replace(request, circle=replace(circle, erasures=None))
+        if circle.user is not None and circle.mark not in (None, self._table.erasures.mark(circle.user)):
+            raise ErasedTextError("that user's sessions have been erased since the phone recalled that text")
+        return replace(request, circle=replace(circle, erasures=None, mark=None))
 
     def _noticed(self, blocks: list[str], charge: Charge) -> list[str]:
         """No mark may reach the model. Blocks keep their places, since a later request may quote them by number."""

@@ -109,7 +109,8 @@ class CellContents:
         return [piece for piece in self.archived.values() if piece.touched in wanted]
 
     def owned_by(self, owners: Collection[bytes], /) -> list[Piece]:
-        return [piece for piece in self.archived.values() if piece.head and owner(piece.head.phone) in owners]
+        heads = ((piece, piece.head) for piece in self.archived.values() if piece.head)
+        return [piece for piece, head in heads if owner(head.phone) in owners or head.request.user in owners]
 
     def latest(self, since: int, most: int) -> list[Piece]:
         in_line = (piece for piece in self.archived.values() if line_of(piece.touched) == line_of(since))
