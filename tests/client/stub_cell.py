@@ -15,6 +15,7 @@ class StubCell:
         self.denial = None
         self.revoked = set()
         self.retention_s, self.erasures = 900, {}  # by phone
+        self.marks = {}  # by user, once she has been erased
         self.heard, self.urls, self.peers = [], [], []
         self._listeners = []
 
@@ -49,6 +50,7 @@ class StubCell:
 class Peer:
     def __init__(self, cell, link, server):
         self.cell, self.link, self.server, self.task = cell, link, server, None
+        self.user = None  # of its last ask
         cell.peers.append(self)
 
     def status(self):
@@ -72,14 +74,21 @@ class Peer:
             self.send(wire.Error(message.ticket, wire.ERASED_SINCE, ""))
         elif isinstance(message, wire.Ask | wire.Resume):
             self.closed("")
+            self.user = message.request.user if isinstance(message, wire.Ask) else self.user
             self.task = asyncio.create_task(self.recite(message.ticket, getattr(message, "position", 0)))
         elif isinstance(message, wire.Enquire):
             erasures = self.cell.erasures.get(self.phone, ())
-            self.send(wire.Kept(message.serial, self.cell.retention_s, erasures, f"the key after {erasures}".encode()))
+            key, marks = f"the key after {erasures}".encode(), {user: self.mark(user) for user in message.users}
+            self.send(wire.Kept(message.serial, self.cell.retention_s, erasures, key, marks=marks))
         elif isinstance(message, wire.Leave):
             self.closed("")
 
+    def mark(self, user):
+        return self.cell.marks.get(user, b"never")
+
     def overtaken(self, circle):
+        if circle and circle.mark not in (None, self.mark(circle.user)):
+            return True
         return circle and circle.erasures not in (None, self.cell.erasures.get(self.phone, ()))
 
     def closed(self, reason):
@@ -91,7 +100,7 @@ class Peer:
         if cell.answer:
             self.send(cell.answer(ticket))
             return
-        self.send(wire.NamingAdmit(ticket, bytes(12), cell.erasures.get(self.phone, ())))
+        self.send(wire.NamingAdmit(ticket, bytes(12), cell.erasures.get(self.phone, ()), mark=self.mark(self.user)))
         while position < len(cell.reply):
             await asyncio.sleep(0.002)
             if tokens := cell.reply[: cell.stall_at][position : position + cell.run]:

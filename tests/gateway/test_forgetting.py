@@ -104,7 +104,7 @@ async def test_an_idle_gateway_lets_go_of_the_text_and_then_asks_no_more(monkeyp
 @in_loop
 async def test_a_gateway_that_reaches_no_server_keeps_text_for_the_last_retention_that_it_heard_of(monkeypatch):
     class Phone:
-        async def forget_erased(self):
+        async def forget_erased(self, users):
             held.append(list(kept.entries))
             clock.now += 20
             if len(held) > 1:
@@ -114,7 +114,7 @@ async def test_a_gateway_that_reaches_no_server_keeps_text_for_the_last_retentio
     kept, held, clock = memory.Memory(), [], SimpleNamespace(now=0, monotonic=lambda: clock.now)
     monkeypatch.setattr(memory, "ENQUIRE_EVERY_S", 0)
     monkeypatch.setattr(memory, "time", clock)
-    kept.keep("first", memory.Entry(b"A private question", 0, frozenset({(Phone(), ())})))
+    kept.keep("first", memory.Entry(b"A private question", 0, frozenset({memory.Origin(Phone(), (), ())})))
     forgetting = asyncio.create_task(kept.keep_forgetting(list))
     for _ in range(200):
         await asyncio.sleep(0)
@@ -154,6 +154,6 @@ async def test_a_gateway_that_gets_no_answer_can_read_no_text_until_it_has_one(m
 async def test_a_response_is_gone_if_the_cell_gives_its_phone_another_key(monkeypatch):
     async with serving() as (_, sdk):
         first = await sdk.responses.create(**ASK)
-        monkeypatch.setattr(wire, "Kept", lambda *fields, make=wire.Kept: make(*fields[:-1], b"another rider's"))
+        monkeypatch.setattr(wire, "Kept", lambda *fields, marks, make=wire.Kept: make(*fields[:-1], b"another rider's"))
         await sdk.responses.create(**ASK, previous_response_id=first.id)  # which fetches that key
         await assert_gone(sdk, first)

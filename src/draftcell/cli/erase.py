@@ -40,7 +40,7 @@ def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEE
     Parameters
     ----------
     phone
-        The name in the rider's tokens.
+        The name in the rider's tokens, or in the `user` field of her requests through a gateway.
     id
         Finish the erasure that printed this id. That spares the sessions which the rider has begun since.
     timeout_s

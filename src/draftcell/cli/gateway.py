@@ -129,6 +129,7 @@ def gateway(
             access,
             stations=source.stations,
             context_tokens=model.context_tokens,
+            one_rider=source.tokens is not None and len(source.tokens) == 1,
             aliases=model_alias or (),
             staff=Pool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
             if staff_phones

@@ -40,6 +40,7 @@ from draftcell.net.callers import callers
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
 from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
+from draftcell.sessions.erasures import owner
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
@@ -84,8 +85,10 @@ class Gateway:
         context_tokens: int | None = None,
         aliases: Collection[str] = (),
         staff: Pool | None = None,
+        one_rider: bool = False,
     ) -> None:
-        """The phones of `staff` take the requests for the priority tier."""
+        """The phones of `staff` take the requests for the priority tier. Those of `one_rider` have her own token."""
+        self._one_rider = one_rider
         self._pool = pool
         self._tiers = {"default": pool} | ({"priority": staff} if staff else {})
         self._first_model = Model(model, text, context_tokens)
@@ -325,8 +328,10 @@ class Gateway:
             body.begin_with(shared or Shared())
             # A session's id covers this secret, so no request finds the reply that another model gave to it.
             secret = self._access.circle(http, repr((body.cache_salt, model.wording)))
+            user = self._user(body, conversation)
+            circle = partial(Circle, secret, user=user, mark=user and conversation.marks.get(user))
             choices = [
-                each._replace(request=replace(each.request, circle=Circle(secret, each.common_chars)))
+                each._replace(request=replace(each.request, circle=circle(each.common_chars)))
                 for each in body.choices(text, self._limits(kind, model))
             ]
             counts = [text.count(each.request.text) for each in choices]
@@ -339,6 +344,15 @@ class Gateway:
         if most is not None and max(counts) >= most:
             raise from_objection(f"{TOO_LONG} {max(counts)} tokens, and prompt and reply must fit in {most}")
         return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0])
+
+    def _user(self, body: Body, conversation: Conversation) -> bytes | None:
+        """Whose erasure takes the request too. One that names nobody is for the user of the responses that it names."""
+        if self._one_rider:
+            return None
+        for name in body.user, body.safety_identifier:
+            if name != "":
+                return owner(str(name))
+        return min(conversation.marks, default=None)
 
     def _limits(self, kind: Kind, model: Model) -> Limits:
         if self._max_tokens is not None:
@@ -378,7 +392,7 @@ class Gateway:
         try:
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
-            await conversation.admitted(client, reply.erasures)
+            await conversation.admitted(client, reply)
             answer = shape(Source(Reading(reply, first.chat), later(), body, model.name, prompt_tokens, call.began))
             try:
                 if body.stream:
@@ -409,7 +423,7 @@ class Gateway:
                     await reply.admission()
                 except RequestError as error:
                     if error.code == ERASED_SINCE:
-                        await asked.conversation.confirm({client})
+                        await asked.conversation.confirm(asked.conversation.phones | {client})
                     elif str(error) == OVER_CACHE and body.max_tokens is None and request.max_tokens > SHORT_TOKENS:
                         request = replace(request, max_tokens=request.max_tokens // 2)
                     else:

@@ -124,6 +124,8 @@ class Common(Strict, kw_only=True):
     stream_options: StreamOptions = field(default_factory=StreamOptions)
     prompt_cache_options: CacheOptions | None = None
     cache_salt: str = ""
+    user: str | int = ""  # a name whose erasure takes this request too
+    safety_identifier: str | int = ""  # OpenAI's newer field for that
     service_tier: Literal["auto", "default", "priority"] = "auto"
     prefix: str = ""  # the name of one of the operator's, to begin with
     notice: bool = False  # then the station's

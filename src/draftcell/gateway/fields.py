@@ -5,8 +5,8 @@ from typing import Any
 
 from draftcell.gateway.errors import bad_field
 
-# These say who is asking, or how to cache.
-LABELS = {"user", "metadata", "safety_identifier", "request_id", "prompt_cache_key", "prompt_cache_retention"}
+# These are the caller's own notes, or say how to cache.
+LABELS = {"metadata", "request_id", "prompt_cache_key", "prompt_cache_retention"}
 
 # As `model`, these ask for whichever model the cell has. The manual's examples say "hash".
 ANY_MODEL = {"", "any", "default", "draftcell", "hash"}

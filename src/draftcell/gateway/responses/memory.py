@@ -1,7 +1,7 @@
 """Recent responses, for requests that name one by its id. Vercel's provider does so by default.
 
-No server can reach a gateway, so the gateway asks. Each entry notes the phones whose sessions had any of its text. It
-is used only once the cell has said, for each of them, that no erasure has come since and that it is not too old.
+No server can reach a gateway, so the gateway asks. Each entry notes the phones and users whose sessions had any of its
+text. It is used only once the cell has said, for each, that no erasure has come since and that it is not too old.
 
 A gateway that gets no answer can neither keep the text nor drop it. So entries are sealed under their phones' keys,
 which a phone drops when it has no answer, and which the cell gives again only if there has been no erasure.
@@ -10,7 +10,7 @@ which a phone drops when it has no answer, and which the cell gives again only i
 import asyncio
 import os
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from hashlib import sha256
@@ -19,12 +19,13 @@ from typing import NamedTuple
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec.structs import replace
 
-from draftcell.client import Client, ClientError, DeniedError
+from draftcell.client import Client, ClientError, DeniedError, Reply
 from draftcell.client.api import NOTHING_KEPT
 from draftcell.gateway.errors import ApiError, from_client
 from draftcell.gateway.responses.items import Turn
-from draftcell.protocol.phone import REVOKED, Kept
+from draftcell.protocol.phone import REVOKED, Kept, Mark
 
 KEPT_S = 900.0  # or less, if the cell keeps a reply for less
 ENQUIRE_EVERY_S = 10.0
@@ -34,7 +35,14 @@ MOST_BYTES = 64 << 20
 ENTRY_BYTES = 600  # for a key and its notes
 IN_PATH = "response_id"
 
-Origin = tuple[Client, tuple[bytes, ...]]  # a phone, and the erasures of it that came before its session
+
+class Origin(NamedTuple):
+    """A session that had some of an entry's text."""
+
+    phone: Client
+    erasures: tuple[bytes, ...]  # of that phone, that came before the session
+    marks: tuple[Mark, ...]  # of its user, if it had one
+
 
 # An id names the turns that it stands for, and perhaps a response too.
 TURNS, RESPONSE = "t", "r"
@@ -54,8 +62,8 @@ class Entry(NamedTuple):
 
     def lives(self, answers: Mapping[Client, Kept]) -> bool:
         age_s = time.monotonic() - self.at
-        spared = (answers[phone].spares(named, age_s) for phone, named in self.origins if phone in answers)
-        return age_s < KEPT_S and all(spared)
+        answered = (each for each in self.origins if each.phone in answers)
+        return age_s < KEPT_S and all(answers[phone].spares(named, age_s, marks) for phone, named, marks in answered)
 
 
 class Memory:
@@ -80,17 +88,24 @@ class Memory:
         return True
 
     async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
-        """The phones forget too, as they ask. While the cell is out of reach, its last answer counts."""
+        """The phones forget too, as they ask. While the cell is out of reach, its last answer counts.
+
+        Marks have no order, so one says nothing of an entry that was made after it was asked for.
+        """
         answers: dict[Client, Kept] = {}
         while True:
             await asyncio.sleep(ENQUIRE_EVERY_S)
-            phones = {phone for entry in self.entries.values() for phone, _ in entry.origins}.union(holding_text())
-            answers = {phone: kept for phone, kept in answers.items() if phone in phones and kept != NOTHING_KEPT}
+            keys = list(self.entries)
+            origins = {origin for entry in self.entries.values() for origin in entry.origins}
+            phones = {origin.phone for origin in origins}.union(holding_text())
+            answers = {phone: replace(kept, marks={}) for phone, kept in answers.items() if phone in phones}
+            answers = {phone: kept for phone, kept in answers.items() if kept != NOTHING_KEPT}
             with suppress(ClientError, TimeoutError):
                 async with asyncio.timeout(ANSWER_WITHIN_S):
-                    await _enquire(phones, answers)
-            for key in [key for key, entry in self.entries.items() if not entry.lives(answers)]:
-                self._forget(key)
+                    await _enquire(phones, origins, answers)
+            for key in self.entries.keys() & keys:
+                if not self.entries[key].lives(answers):
+                    self._forget(key)
 
     def _forget(self, key: str) -> None:
         self._bytes -= len(self.entries.pop(key).data) + ENTRY_BYTES
@@ -110,7 +125,12 @@ class Conversation:
 
     @property
     def phones(self) -> set[Client]:
-        return {phone for phone, _ in self._keys}
+        return {origin.phone for origin in self._keys}
+
+    @property
+    def marks(self) -> dict[bytes, bytes]:
+        """By user, of the text that it has recalled."""
+        return dict(mark for entry in self._recalled.values() for origin in entry.origins for mark in origin.marks)
 
     def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
         """With their size in bytes. They may go nowhere before `confirm` has returned."""
@@ -145,16 +165,17 @@ class Conversation:
 
     def _cipher(self, origins: Iterable[Origin]) -> AESGCM | None:
         """The request keeps each key that it has once had, since it has the text anyway."""
-        keys = {origin: origin[0].key_for(origin[1]) for origin in origins}
+        keys = {origin: origin.phone.key_for(origin.erasures) for origin in origins}
         keys |= {origin: key for origin in keys if (key := self._keys.get(origin)) is not None}
         self._keys |= keys
         held = sorted(key for key in keys.values() if key is not None)
         return AESGCM(sha256(b"".join(held)).digest()) if len(held) == len(keys) else None
 
-    async def admitted(self, phone: Client, erasures: tuple[bytes, ...]) -> None:
-        if self.stored and self._cipher([(phone, erasures)]) is None:
+    async def admitted(self, phone: Client, reply: Reply) -> None:
+        origin = Origin(phone, reply.erasures, reply.marks)
+        if self.stored and self._cipher([origin]) is None:
             await phone.forget_erased()
-            self._cipher([(phone, erasures)])
+            self._cipher([origin])
 
     async def confirm_for(self, phone: Client) -> tuple[bytes, ...] | None:
         """Call once that phone is about to ask. The cell checks for it, given these erasures in the request."""
@@ -166,7 +187,7 @@ class Conversation:
     async def confirm(self, phones: set[Client]) -> None:
         """No `ClientError` gets out, since the pool would blame the phone that is asking."""
         try:
-            await _enquire(phones, self._answers)
+            await _enquire(phones, self._keys, self._answers)
         except ClientError as error:
             raise from_client(error) from error
         for asked, entry in self._recalled.items():
@@ -192,12 +213,15 @@ class Conversation:
             self._memory.keep(key, Entry(sealed, time.monotonic(), origins, owned))
 
 
-async def _enquire(phones: set[Client], answers: dict[Client, Kept]) -> None:
+async def _enquire(phones: set[Client], origins: Iterable[Origin], answers: dict[Client, Kept]) -> None:
     """It raises only once every phone has ended. A rider who is revoked can hear of no erasure, so counts as erased."""
+    users = defaultdict[Client, set[bytes]](set)
+    for origin in origins:
+        users[origin.phone].update(user for user, _ in origin.marks)
 
     async def one(phone: Client) -> None:
         try:
-            answers[phone] = await phone.forget_erased()
+            answers[phone] = await phone.forget_erased(users[phone])
         except DeniedError as error:
             if str(error) != REVOKED:  # a new token will cure it
                 raise
