@@ -1,8 +1,8 @@
-"""Print the scenario of a storm day: `storm.py [GPUS=30] [SEED=1] [PART_OF_THE_ASKS=1] > storm.toml`
+"""Print a storm day: `storm.py [GPUS=30] [SEED=1] [PART_OF_THE_ASKS=1] [STATIONS_A_GPU=9] > storm.toml`
 
-Stations with no verifier share GPUs in five rooms. Each GPU brings nine stations and a thirtieth of 1,150 asks a
-second. Riders ask once, whether or not others were served. From 40 s to 70 s an alert brings a crowd to the busiest
-station, and from 100 s to 140 s one room is lost.
+Stations with no verifier share GPUs in five rooms. Each GPU brings a district of stations and a thirtieth of 1,150
+asks a second. Riders ask once, whether or not others were served. From 40 s to 70 s an alert brings a crowd to the
+busiest station, and from 100 s to 140 s one room is lost.
 """
 
 import math
@@ -12,7 +12,7 @@ from statistics import NormalDist
 
 import msgspec
 
-ROOMS, DISTRICT_STATIONS = 5, 9
+ROOMS = 5
 FULL_GPUS, FULL_ASKS_S, FULL_CROWD = 30, 1150, 5000
 FIRST_ASK_S, END_S = 10, 160
 CROWD_JOINS_S = [[0, 40], [45, 48], [80, 58], [100, 70]]
@@ -32,15 +32,15 @@ RIDERS = {
 }
 
 
-def storm(gpus=FULL_GPUS, seed=1, part=1.0):
-    count = DISTRICT_STATIONS * gpus
+def storm(gpus=FULL_GPUS, seed=1, part=1.0, district_stations=9):
+    count = district_stations * gpus
     deviations = (NormalDist().inv_cdf((rank + 0.5) / count) for rank in range(count))
     sizes = [min(18, math.exp(1.13 * deviation)) for deviation in deviations]
     random.Random(seed).shuffle(sizes)
     hub = sizes.index(max(sizes))
     hub_cells = [hub, *range(count + gpus, count + gpus + gpus // 10)]
     stations = [
-        {"server": server, "zone": f"district-{server // DISTRICT_STATIONS}", "verifier": {"absent": True}}
+        {"server": server, "zone": f"district-{server // district_stations}", "verifier": {"absent": True}}
         for server in range(count)
     ]
     stations[hub]["cells"] = hub_cells
@@ -68,7 +68,7 @@ def storm(gpus=FULL_GPUS, seed=1, part=1.0):
 
 
 if __name__ == "__main__":
-    given = [kind(word) for kind, word in zip((int, int, float), sys.argv[1:], strict=False)]
+    given = [kind(word) for kind, word in zip((int, int, float, int), sys.argv[1:], strict=False)]
     if given and (given[0] < ROOMS or given[0] % ROOMS):
         sys.exit(f"the GPUs must fill {ROOMS} rooms equally")
     sys.stdout.buffer.write(msgspec.toml.encode(storm(*given)))
