@@ -57,7 +57,7 @@ COMMANDS = {
     },
     "Simulate": {
         "measure": "Check an engine's exactness, and print its costs for `plan` and scenarios.",
-        "plan": "Measure an engine, and say how many riders a station can serve.",
+        "plan": "Say how many riders a station can serve, or how many verifiers a fleet needs.",
         "simulate": "Run a scenario in virtual time.",
         "chaos": "Check the promises under seeded random faults.",
         "scale": "Show how costs grow with the number of cells.",

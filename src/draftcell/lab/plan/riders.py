@@ -7,9 +7,9 @@ from itertools import accumulate, pairwise
 from msgspec.structs import replace
 
 from draftcell.errors import UserError
+from draftcell.lab.plan.workers import simulate_in_view
 from draftcell.lab.scenario import yardstick
 from draftcell.lab.scenario.spec import Scenario, draw_phones
-from draftcell.lab.sim.run import simulate
 from draftcell.models.standin.words import TOKEN_BYTES
 from draftcell.protocol.limits import MAX_PROMPT_BYTES
 from draftcell.settings import ControlSettings
@@ -25,8 +25,9 @@ class Kind:
     corpus: bool = False
 
 
+NO_DRAFTS = Kind("no drafts", None)
 KINDS = (
-    Kind("no drafts", None),
+    NO_DRAFTS,
     Kind("chains", 0),
     Kind("ranked guesses", 4),
     Kind("the server's corpus", None, corpus=True),
@@ -57,7 +58,8 @@ def most_riders(scenario: Scenario, kind: Kind, target: Target, most: int) -> Se
     rate, passing = target.rate, target.arrivals_s is not None
 
     def serve(riders: int) -> Served:
-        report = simulate(station(scenario, kind, riders, passing), ControlSettings(floor_tokens_s=rate))
+        crowd, control = station(scenario, kind, riders, passing), ControlSettings(floor_tokens_s=rate)
+        report = simulate_in_view(f"{riders} riders with {kind.name}", crowd, control)
         rates = report.goodput_tokens_s, report.median_tokens_s, report.slowest_5_percent_tokens_s
         first_s = report.first_token_s.p99
         seated = not (report.refusals or report.put_off)
@@ -105,7 +107,7 @@ def station(scenario: Scenario, kind: Kind, riders: int, passing: bool = False) 
     drafts = {"ranked": kind.ranked or 0} | ({"draft_tokens_s": NEVER_TOKENS_S} if kind.ranked is None else {})
     phones = [replace(g, count=n, think_s=0.0, **steady, **drafts) for g, n in zip(groups, counts, strict=True) if n]
     corpus = scenario.corpus if kind.corpus else None
-    return replace(scenario, servers=3, lend=False, faults=(), phones=tuple(phones), corpus=corpus)
+    return replace(scenario, servers=3, lend=False, stations=(), faults=(), phones=tuple(phones), corpus=corpus)
 
 
 def with_prompts(scenario: Scenario, shared_tokens: int, own_tokens: int) -> Scenario:

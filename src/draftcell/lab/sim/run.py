@@ -1,6 +1,7 @@
 """A scenario in virtual time, with the history and the report that `draftcell bench` gives in real time."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from math import ceil
 from pathlib import Path
 
 import msgspec
@@ -17,9 +18,16 @@ ONE_MACHINE = Hardware()
 
 
 def simulate(
-    scenario: Scenario, control: ControlSettings, out: Path | None = None, hardware: Hardware = ONE_MACHINE
+    scenario: Scenario,
+    control: ControlSettings,
+    out: Path | None = None,
+    hardware: Hardware = ONE_MACHINE,
+    progress: Callable[[float], object] = lambda t: None,
 ) -> Report:
-    """The same arguments always give the same report. `out` is a folder for history.jsonl and report.json."""
+    """The same arguments always give the same report. `out` is a folder for history.jsonl and report.json.
+
+    `progress` is told the time after each virtual second, and last of all the scenario's whole duration.
+    """
     cluster = Cluster(scenario, fleet_for(scenario, control), hardware, scenario.seed)
     cluster.begin()
     faults = Faults(cluster)
@@ -27,7 +35,9 @@ def simulate(
         faults.keep_backups()
     for fault in scenario.faults:
         faults.plan(fault)
-    cluster.run_to(scenario.duration_s)
+    for t in (*range(1, ceil(scenario.duration_s)), scenario.duration_s):
+        cluster.run_to(t)
+        progress(t)
     cluster.dismiss()
     faults.end()
     problems = list(_read_back(cluster))
