@@ -5,8 +5,10 @@ from msgspec.structs import replace
 from ops.test_true_reports import FLEET, Scripted, says
 
 from draftcell.cli import recover
-from draftcell.editions.edition import Edition, next_edition
+from draftcell.editions.edition import Edition, FleetFile, next_edition
 from draftcell.protocol.admin import Concern
+from draftcell.server import own_file
+from draftcell.settings import save_fleet
 
 STUCK = [Concern("settings", "it cannot take edition 3-c", undone=True)]
 
@@ -59,3 +61,13 @@ def test_an_edition_does_not_remove_a_server_that_only_an_unheard_rival_has():
     first = next_edition(settings("ab"), [])
     rival, ours = next_edition(settings("abc"), [first]), next_edition(settings("ab"), [first])
     assert (ours.removed, next_edition(settings("ab"), [ours, rival]).removed) == ((), ("c",))
+
+
+def test_before_any_apply_a_server_remembers_the_removals_of_its_own_file(tmp_path):
+    save_fleet(path := tmp_path / "fleet.toml", FLEET)
+    edition = own_file.for_start(FleetFile(path), None)[0]
+    save_fleet(path, replace(FLEET, servers=FLEET.servers[:2]))
+    file = FleetFile(path)
+    reloaded = own_file.for_reload(file, edition)
+    restarted, new = (own_file.for_start(file, last)[0] for last in (reloaded, None))
+    assert [file.fleet(each).removed for each in (reloaded, restarted, new)] == [("s2",), ("s2",), ()]

@@ -111,6 +111,25 @@ def test_old_phones_ride_through_an_upgrade_without_a_dead_server_which_then_ret
     assert goes_on(fleet)
 
 
+@pytest.mark.parametrize("old_python", ["dbc1ef66"], indirect=True)
+def test_phones_of_0_6_ride_through_an_upgrade_and_a_failover(fleet):
+    def replies():
+        return [json.loads(line) for line in fleet.log("phones").split("\n")[:-1]]
+
+    phones = fleet.children.start("phones", *fleet.python, Path(__file__).with_name("old_phones.py"), fleet.file, 4)
+    until(lambda: fleet.cell("a")["phones"] >= 4)
+    fleet.upgrade("abc")
+    fleet.settled("a")
+    seeds_so_far = len(replies()) + 4
+    until(lambda: any(row["seed"] >= seeds_so_far for row in replies()), 90)  # so the new servers admitted one
+    fleet.kill("a")
+    phones.tell(b"")
+    assert phones.process.wait(90) == 0, fleet.log("phones")
+    for row in replies():
+        assert row["tokens"] == target_reply(1, Request("Next train?", row["seed"], 150 + row["phone"]))
+    assert goes_on(fleet)
+
+
 @STORES
 def test_no_old_server_starts_on_the_new_store_and_its_advice_loses_nothing(fleet):
     fleet.upgrade("abc")
