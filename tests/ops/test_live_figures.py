@@ -104,14 +104,10 @@ def test_a_server_remembers_a_stall_after_the_cell_has_moved():
     async def longest_waits_s():
         sim = running({"count": 1, "reply_tokens": 3000}, for_s=3)
         home, *standbys = sim.members()
-        live = Live(home.node)
-        live._time = sim.world.time
+        view_after = sampled(sim, home)
 
         def watch(seconds):
-            for _ in range(seconds):
-                sim.run_for(1)
-                live.sample()
-            return max((phone.wait_s for phone in live.view(0).phones), default=0)
+            return max((phone.wait_s for phone in view_after(seconds).phones), default=0)
 
         watch(2)
         for standby in standbys:
