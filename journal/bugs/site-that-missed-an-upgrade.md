@@ -15,27 +15,29 @@ The store and the other servers [shut out another release](../one-release-at-a-t
 
 ## The fix
 
-A site can tell this from a cut, since the upgraded servers keep calling it, and each greeting names its release. A site's server now stops serving, and claims nothing, while both of these hold (`Node._left_behind`):
+A site can tell this from a cut, since the upgraded servers keep calling it, and each greeting names its release. A server now stops serving a cell, and claims nothing, while both of these hold (`Node._left_behind`):
 
-- a candidate away from the site has greeted it as a later release in the last 10 s;
-- every other such candidate has done so too, or is out of reach.
+- a candidate of the cell has greeted it as a later release in the last 10 s;
+- at most half of the candidates may still run its own release. One that is out of reach does not count for it, and a site disk is not counted at all.
 
-`status` then says that the site needs the later release. The old process keeps its copy, and the erasure takes it after the upgrade.
+`status` then says that the server needs the later release. The old process keeps its copy, and the erasure takes it after the upgrade.
 
-Stopping for any later release was simpler, but one server that was upgraded by mistake would then stop every site near it. The store's fence is no better a sign, since that one server writes it too.
-The greeting lapses so that such a server, once it is gone, cannot stop the site in some later cut.
+The first form applied only to a site, and only if no other candidate answered. But a primary and any standby that miss an upgrade together serve on in just the same way. Counting candidates covers both, and is shorter.
+
+Stopping for any later release was simpler, but one server that was upgraded by mistake would then stop every cell near it. The store's fence is no better a sign, since that one server writes it too.
+The greeting lapses so that such a server, once it is gone, cannot stop a site in some later cut.
 
 ## What it cost
 
-A site that is left behind serves nobody until it is upgraded. Before, it served on with no erasure and no revocation.
+A server that is left behind serves nobody until it is upgraded. Before, it served on with no erasure and no revocation.
 
 ## What is left
 
 The rule is in the old side's code, so it holds from the upgrade after 0.7.0 on. Nothing that a later release can send stops a site of 0.6.0 or earlier. Upgrade it, or run `erase --id` once it answers, since the command calls its admin port.
 In one run with real servers of 0.5.0, that exited with 0, and left the text in no file.
 
-A site that is also cut off hears no greeting, and serves as any cut-off site does. Two other servers of one cell that both miss an upgrade go on serving too. In each case `upgrade` and `erase` name the servers, and do not exit with 0.
+A site that is also cut off hears no greeting, and serves as any cut-off site does. If most of a cell's candidates miss an upgrade, they go on serving too, since to them the others are the mistake. In each case `upgrade` and `erase` name the servers, and do not exit with 0.
 
 ## The tests
 
-The last two of `tests/sim/test_other_release.py`.
+The last three of `tests/sim/test_other_release.py`.

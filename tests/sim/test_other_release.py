@@ -69,6 +69,20 @@ def test_a_site_that_missed_an_upgrade_stops_serving_until_it_is_upgraded(monkey
     assert resumable(sim)
 
 
+@pytest.mark.parametrize(("servers", "stops"), [(3, False), (4, True), (9, True)])
+def test_a_primary_and_a_standby_that_missed_an_upgrade_stop_unless_they_are_the_majority(monkeypatch, servers, stops):
+    sim, missed = running(QUIET, servers=servers), ("s0", "s1")
+    wake = sim.faults.inject_into("pause", [sim.machines[name] for name in missed])
+    for name in missed:
+        sim.store.cut_off(name)
+    restart_on(monkeypatch, sim, "9.9.9", [name for name in sim.machines if name not in missed])
+    wake()
+    sim.run_for(5)
+    for _ in range(15):
+        sim.run_for(1)
+        assert any(sim.machines[name].node.cells[0].serving for name in missed) != stops
+
+
 def test_a_site_goes_on_beside_one_server_of_a_later_release(monkeypatch):
     sim = running(QUIET, servers=4, stations=[{"server": 0, "site_disk": True}])
     ask_and_leave(sim)

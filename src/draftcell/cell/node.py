@@ -322,13 +322,14 @@ class Node:
         return cell
 
     def _left_behind(self, context: Context) -> bool:
-        """Whether this is a site's server that a later release shuts out, so that no erasure or revocation reaches it.
+        """Whether the cell's other servers have gone on to a later release, which shuts this one out.
 
-        A site rides out a cut, which ends by itself. This would not, so the site stops until it is upgraded.
+        No erasure or revocation reaches it then. Unlike a cut, that does not end by itself, so it must stop serving.
+        A site disk is upgraded with its home, and so is not counted.
         """
-        if self.me.name not in context.site or not self._peers.upgraded_at:
+        if not self._peers.upgraded_at:
             return False
-        return self._peers.left_behind(name for name in context.candidates if name not in context.site)
+        return self._peers.left_behind([name for name in context.candidates if name not in context.site[1:]])
 
     def _has_siblings(self, settings: CellSettings) -> bool:
         return len(self.resources.fleet.cells_by_home.get(settings.home, [])) > 1

@@ -6,7 +6,7 @@ A link joins two processes. A server may have several workers, and a message goe
 
 import zlib
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from itertools import count, islice
 from math import inf
 from typing import NamedTuple
@@ -147,11 +147,12 @@ class Peers:
         else:
             self.upgraded_at.pop(theirs.sender.name, None)
 
-    def left_behind(self, names: Iterable[str]) -> bool:
-        """Whether some of those servers are calling it as a later release, and all the others are out of reach."""
-        others, since = set(names), self.clock.time() - STILL_CALLING_S
-        upgraded = {name for name in others if self.upgraded_at.get(name, -inf) > since}
-        return bool(upgraded) and all(name in self.failures for name in others - upgraded)
+    def left_behind(self, names: list[str]) -> bool:
+        """Whether one of those servers is calling as a later release, and at most half may still run this one."""
+        since = self.clock.time() - STILL_CALLING_S
+        upgraded = {name for name in names if self.upgraded_at.get(name, -inf) > since}
+        remaining = [name for name in names if name not in upgraded and name not in self.failures]
+        return bool(upgraded) and 2 * len(remaining) <= len(names)
 
     def failed(self, name: str, reason: str) -> None:
         now, before = self.clock.time(), self.failures.get(name)

@@ -16,7 +16,7 @@ from draftcell.sessions.waits import Sought
 
 logger = logging.getLogger("draftcell")
 
-LEFT_BEHIND = "the other servers run a later release, so this site needs it too"
+LEFT_BEHIND = "the other servers run a later release, so this one needs it too"
 
 Lasting = tuple[StoredRecord, Cover, dict[Member, int]]
 
@@ -44,7 +44,7 @@ class Context:
     emptied: Callable[[], bool] = bool  # by its operator, who may take the disk away at any moment
     yields: Callable[[], bool] = bool  # to another cell, which this server is bringing back from a power cut
     site: tuple[str, ...] = ()  # its home and its disk there, if the fleet file gives it one
-    left_behind: Callable[[], bool] = bool  # on that site, by an upgrade of the other servers
+    left_behind: Callable[[], bool] = bool  # by an upgrade of the other servers
     barred: dict[Member, int] = field(default_factory=dict)  # as primaries have told this process; see `Write`
     sought: dict[Sought, float] = field(default_factory=dict)  # for the record store, with when each last came
     silence: Silence = field(default_factory=Silence)
