@@ -134,8 +134,8 @@ def test_a_file_that_an_earlier_start_could_not_read_is_never_given_up(tmp_path,
             await swept(folder, older_than_s=0)
 
     fill(tmp_path, [piece(1)])
-    fail_reads(monkeypatch, tmp_path, "")
     for give_up in False, True:
+        fail_reads(monkeypatch, tmp_path, "")  # the second time, of the copies that took their places too
         asyncio.run(start(give_up))
     monkeypatch.undo()
     assert started(tmp_path)[0] == by_id([piece(1)])

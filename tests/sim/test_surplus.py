@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from sim.test_expiry_by_line import QUIET, ask_and_leave, resumable
 from simulated import running
 
+from draftcell.ports import Stored
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.surplus import supersedes
 from draftcell.sessions.erasures import owner
@@ -73,14 +74,17 @@ def test_a_full_disk_keeps_its_copy_after_a_recovery():
 def fail_to_read(monkeypatch, sim, name):
     """Its next start finds nothing readable. Returns the cells whose unread files it then gives up."""
     folder, given_up = sim.machines[name].folder, []
-    load = folder.load
-    monkeypatch.setattr(folder, "load", lambda: {0: load()[0]._replace(entries=[], intact=False, unread=True)})
+    monkeypatch.setattr(folder, "load", lambda: {0: Stored([], intact=False, unread=True)})
     monkeypatch.setattr(folder, "give_up_unread", given_up.append)
     return given_up
 
 
-@pytest.mark.parametrize("servers", [3, 6])
-@pytest.mark.parametrize("name", ["s0", "s2"])
+ROLES = pytest.mark.parametrize(
+    ("servers", "name"), [(3, "s0"), (3, "s2"), (6, "s5")], ids=["home", "standby", "spare"]
+)
+
+
+@ROLES
 def test_unread_files_go_if_the_cell_was_served_all_along(monkeypatch, servers, name):
     sim = running(QUIET, servers=servers)
     ask_and_leave(sim)
@@ -92,9 +96,9 @@ def test_unread_files_go_if_the_cell_was_served_all_along(monkeypatch, servers, 
 
 
 @pytest.mark.parametrize("away_s", [0, 8], ids=["with it", "in doubt of it"])
-@pytest.mark.parametrize("name", ["s0", "s2"])
-def test_unread_files_stay_if_the_cell_was_recovered(monkeypatch, name, away_s):
-    sim = running(QUIET)
+@ROLES
+def test_unread_files_stay_if_the_cell_was_recovered(monkeypatch, servers, name, away_s):
+    sim = running(QUIET, servers=servers)
     ask_and_leave(sim)
     given_up, start = fail_to_read(monkeypatch, sim, name), sim.faults.kill(sim.machines[name])
     sim.faults.inject_into("kill", [each for each in sim.machines.values() if each.name != name])()

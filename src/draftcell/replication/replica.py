@@ -225,6 +225,5 @@ class Replica:
         self.deposed("it has won a later epoch")
         self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
         self.election, self._handover_until = None, 0.0
-        self.context.copy.unread = False  # it may lack what is in those files, so they stay until they expire
         self.role = Primary(self.context, claim, self._serve, self.deposed)
         self.role.tick(self.context.clock.time())
