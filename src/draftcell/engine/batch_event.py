@@ -10,12 +10,12 @@ from draftcell.sessions.texts import digest
 def batch_event(
     verifier: Verifier, prefixes: Mapping[str, str], jobs: list[Job], verified: Verified
 ) -> dict[str, object] | None:
-    """None for a probe of a verifier with a cache, since its jobs are no session's. `prefixes` are texts by name."""
+    """None for a trial batch, since its jobs are no session's. `prefixes` are texts by name."""
+    if jobs[0].session.startswith(PROBE):
+        return None
     event: dict[str, object] = {"sequences": len(jobs), "drafted": sum([len(job.draft) for job in jobs])}
     if not verifier.cache_tokens:
         return event
-    if jobs[0].session.startswith(PROBE):
-        return None
 
     rows, texts = [], []
     for job, verdict in zip(jobs, verified.verdicts, strict=True):
