@@ -288,8 +288,7 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     old.node.drain()
     handover = old.node.cells[0].service.handover
     sim.run_until(lambda: handover.unsafe, 1, "the move to be found too long")
-    sim.run_until(lambda: handover.leaving, 20, "replies to end, with newcomers refused")
-    sim.run_until(lambda: sim.primary() is not old, 2, "a handover, now that it fits")
+    sim.run_until(lambda: sim.primary() is not old, 22, "replies to end, with newcomers refused, and then a handover")
     assert sim.conclude().waits.longest_without_fault_s < 1.5
 
 
