@@ -6,8 +6,10 @@ import os
 import shutil
 import sqlite3
 import tarfile
+import threading
 from contextlib import closing, contextmanager, suppress
 from itertools import count
+from pathlib import Path
 
 import pytest
 from folders import everything, expire, files_bytes, flip, opened, piece, swept, synced, take
@@ -76,6 +78,30 @@ def test_a_kill_leaves_a_whole_copy_with_all_of_a_write_or_none(tmp_path):
         while kills:
             assert held(kills.pop()) in [(before, True), (everything(copy), True)]
     assert next(numbers) > 50
+
+
+def test_a_write_that_archives_syncs_its_segment_its_index_and_the_folder_side_by_side(tmp_path, monkeypatch):
+    """The log's sync makes them count, so it must come after all three, and not at all if one fails."""
+    copy = copy_in(disk := WaitingDisk(tmp_path))
+    copy.whole = True
+    copy.save([])
+    disk.finish()
+    together, synced_names = threading.Barrier(3, timeout=20), []
+
+    def sync(descriptor):
+        name = Path(f"/proc/self/fd/{descriptor}").readlink().name.split("-")[0]
+        if name != "log":
+            together.wait()
+        synced_names.append(name)
+        if name == "index":
+            raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(os, "fsync", sync)
+    monkeypatch.setattr(os, "fdatasync", sync)
+    copy.archive_unseen([piece(1)])
+    with pytest.raises(OSError, match="Input/output error"):
+        disk.finish()
+    assert sorted(synced_names) == ["cell", "index", "sessions"]
 
 
 def test_a_write_that_fails_at_each_step_in_turn_is_finished_in_the_end(tmp_path, monkeypatch):

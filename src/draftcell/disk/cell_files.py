@@ -24,7 +24,7 @@ from draftcell.disk import frames, index, unread
 from draftcell.disk.aside import set_aside
 from draftcell.disk.files import leads_to, look, sync
 from draftcell.disk.log import MANIFEST, Log
-from draftcell.disk.open_file import STEP_BYTES, OpenFile, new_file, sync_folder
+from draftcell.disk.open_file import STEP_BYTES, OpenFile, new_file, sync_folder, syncing
 from draftcell.disk.segment import Extent, Segment, drop_repeats
 from draftcell.disk.writer_process import Version, leave_note
 from draftcell.errors import UserError
@@ -147,9 +147,11 @@ class CellFiles:
             with suppress(FileNotFoundError):
                 unread.keep(self._unread[-1])
             self._unread.pop()
-        kept = self._write_segments(compaction.archive if compaction else NO_CHANGE)
+        unsynced: list[OpenFile] = []
+        kept = self._write_segments(compaction.archive if compaction else NO_CHANGE, unsynced)
         logs = self._logs[-1:] if compaction and compaction.trim else self._logs
-        sync_folder(self.path)
+        with syncing(unsynced):
+            sync_folder(self.path)
         extents = {segment.file.path.name: extent for segment, (_, extent) in kept.items()}
         manifest = replace(self._origin, logs={log.file.path.name: log.end for log in logs}, segments=extents)
         self._append(logs[-1].sealed(entries, encode(manifest)))
@@ -310,7 +312,9 @@ class CellFiles:
         held = {segment.file.path.name: len(segment.rows) for segment in self.segments}
         return next((name for name, extent in manifest.segments.items() if held.get(name, 0) != extent.frames), "")
 
-    def _write_segments(self, change: ArchiveChange) -> dict[Segment, tuple[np.ndarray, Extent]]:
+    def _write_segments(
+        self, change: ArchiveChange, unsynced: list[OpenFile]
+    ) -> dict[Segment, tuple[np.ndarray, Extent]]:
         """What becomes of those that stay."""
         spans: dict[int, list[Piece]] = {}
         for piece in (latest := {piece.session: piece for piece in change.added}).values():
@@ -320,7 +324,7 @@ class CellFiles:
         kept = {}
         for segment in [] if change.clear else self.segments:
             if segment.until > (mark := _mark(segment, change)):
-                kept[segment] = segment.write(removed, mark, added.get(segment, []))
+                kept[segment] = segment.write(removed, mark, added.get(segment, []), unsynced)
         return kept
 
     def _covering(self, since: int, until: int) -> Segment:

@@ -4,8 +4,10 @@ import errno
 import os
 import secrets
 import weakref
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from threading import Thread
 from zlib import crc32
 
 from draftcell.disk.files import look, reopen, sync
@@ -67,6 +69,10 @@ class OpenFile:
 
         Call it again after an error. That dirties the same pages, which a second sync alone would not write.
         """
+        self.write_unsynced(parts, size)
+        self.sync()
+
+    def write_unsynced(self, parts: list[tuple[int, bytes]], size: int | None = None) -> None:
         untouched = version(os.fstat(self.descriptor)) == self.seen
         try:
             for place, data in parts:
@@ -76,6 +82,8 @@ class OpenFile:
         finally:
             if untouched:  # our own change must not hide another's
                 self.accept_changes()
+
+    def sync(self) -> None:
         os.fdatasync(self.descriptor)
 
     def put_back(self) -> None:
@@ -96,6 +104,30 @@ class OpenFile:
 def new_file(folder: Path, name: str) -> OpenFile:
     """The name gets a random part, so that no rider knows the file's salt, and then says whose file it is."""
     return OpenFile(folder / f"{name}-{secrets.token_hex(4)}.{folder.name}", os.O_CREAT | os.O_EXCL)
+
+
+@contextmanager
+def syncing(files: list[OpenFile]) -> Iterator[None]:
+    """Sync the files side by side while the block runs. Acks wait behind them, so it should take one sync's time."""
+    errors: list[Exception] = []
+
+    def run(file: OpenFile) -> None:
+        try:
+            file.sync()
+        except Exception as error:
+            errors.append(error)
+
+    # An executor's threads would keep a server whose disk hangs from exiting.
+    threads = [Thread(target=run, args=[file], daemon=True) for file in files]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        for thread in threads:
+            thread.join()
+    if errors:
+        raise errors[0]
 
 
 def sync_folder(folder: Path) -> None:

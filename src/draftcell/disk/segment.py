@@ -105,10 +105,12 @@ class Segment:
             piece.head = texts.joined(_head(piece), blocks.__getitem__)
         return whole
 
-    def write(self, removed: set[bytes], mark: int, added: list[Piece]) -> tuple[np.ndarray, Extent]:
-        """Write and sync a change, which is harmless until a manifest names it. Returns the new rows and extent.
+    def write(
+        self, removed: set[bytes], mark: int, added: list[Piece], unsynced: list[OpenFile]
+    ) -> tuple[np.ndarray, Extent]:
+        """Write a change, which is harmless until a manifest names it. Returns the new rows and extent.
 
-        The sessions that were last touched before `mark` are removed too.
+        The sessions that were last touched before `mark` are removed too. The files that it writes join `unsynced`.
         """
         suspects, seconds = index.with_keys(self.rows, list({*map(index.key, removed)})), self.rows["second"]
         if mark > self.since:
@@ -117,14 +119,16 @@ class Segment:
         data, rows, dead = self._changes(gone, added)
         size, _, index_size, index_crc, holes = self.extent
         if data or self.file.size != size:
-            self.file.write([(size, data)], size + len(data))
+            self.file.write_unsynced([(size, data)], size + len(data))
+            unsynced.append(self.file)
         if not (rows or dead) and (index_size or not len(self.rows)):
             return self.rows, self.extent
         news = index.as_array([*rows, *((row[0], 0, 0, 0, 0) for row in dead)]).tobytes()
         after = index.merged(self.rows.tobytes() + news)
         news = news if index_size else after.tobytes()
         self._index = self._index or OpenFile(self._index_path, os.O_CREAT)
-        self._index.write([(index_size, news)], index_size + len(news))
+        self._index.write_unsynced([(index_size, news)], index_size + len(news))
+        unsynced.append(self._index)
         holes += _joined((row[0] % PLACES, row[1]) for row in dead)
         return after, Extent(size + len(data), len(after), index_size + len(news), crc32(news, index_crc), holes)
 
