@@ -147,7 +147,7 @@ def test_a_search_for_an_unknown_session_reads_nothing(tmp_path, monkeypatch):
 @pytest.mark.parametrize("reads_a_write", [0, 3])
 def test_reads_that_meet_writes_and_expiry_report_no_damage(tmp_path, monkeypatch, reads_a_write):
     """The reader stops before each read of a file, with its rows chosen, and goes on only when it is given a turn."""
-    turns, found, read, write = queue.Queue(), [], OpenFile.read, OpenFile.write
+    turns, found, read, write = queue.Queue(), [], OpenFile.read, OpenFile.write_unsynced
 
     def await_turn():
         turns.task_done()
@@ -189,7 +189,7 @@ def test_reads_that_meet_writes_and_expiry_report_no_damage(tmp_path, monkeypatc
     monkeypatch.setattr("draftcell.replication.session_log.COMPACT_AT_BYTES", 500)
     monkeypatch.setattr(DataFolder, "_damaged", lambda _: found.append(CorruptError()))
     monkeypatch.setattr(OpenFile, "read", held_read)
-    monkeypatch.setattr(OpenFile, "write", lambda *arguments: write(*arguments) or give_turns(reads_a_write))
+    monkeypatch.setattr(OpenFile, "write_unsynced", lambda *arguments: write(*arguments) or give_turns(reads_a_write))
     asyncio.run(run())
     true = by_id(piece(number, prefix=("<block>",)) for number in range(90))
     assert any(found) and all(replace(each, touched=0) == true[each.session] for each in found if each)
