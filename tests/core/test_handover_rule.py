@@ -4,7 +4,9 @@ import pytest
 
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.rule import Load, Plight, gap_s, next_cooldown_s, should_move, timely
-from draftcell.protocol.peer import Condition
+from draftcell.protocol.peer import Batches, Condition
+
+QUICK = Batches(slots=32, least_s=0.05, most_s=0.06, recent=True)
 
 
 @pytest.mark.parametrize(
@@ -45,13 +47,13 @@ def test_the_rule(case, wait_s, delay_s, lag_s, their_lag_s, room, cooling, move
 )
 def test_a_verifier_with_too_few_turns(case, wait_s, batch_s, room, draining, cooling, moves):
     own = Plight(100, wait_s, load=Load(32, batch_s, 100, 100))
-    assert should_move(own, Condition(True, draining, 0, 100, room), False, cooling) == moves, case
+    assert should_move(own, Condition(True, draining, 0, 100, room, batches=QUICK), False, cooling) == moves, case
 
 
 @pytest.mark.parametrize(("wait_s", "moves"), [(1.6, False), (2.1, True)])
 def test_a_crowd_that_lenders_serve_in_time_is_not_moved_in_haste(wait_s, moves):
     own = Plight(900, wait_s, load=Load(64, 0.085, 900, 1800), pooled=True)
-    assert should_move(own, Condition(True, False, 0, 900, 900), False, False) == moves
+    assert should_move(own, Condition(True, False, 0, 900, 900, batches=QUICK), False, False) == moves
 
 
 @pytest.mark.parametrize(
