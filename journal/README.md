@@ -87,6 +87,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 
 - [Judging a primary by what its phones get](handover.md), which has [a successor](one-handover-rule.md)
 - [One rule for handovers](one-handover-rule.md)
+- [Moving a cell only on evidence](moving-on-evidence.md)
 - [A planned move hands its riders on as they are](handing-riders-on.md)
 
 ## Saved text, expiry and erasure

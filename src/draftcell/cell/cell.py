@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from draftcell.cell.departures import Departures
 from draftcell.cell.handover import reach, riders, rule
-from draftcell.cell.handover.handover import SWAMPED, UNREACHED, UNSHAPED
-from draftcell.cell.handover.lag import Delays
+from draftcell.cell.handover.handover import UNREACHED, UNSHAPED
+from draftcell.cell.handover.homecoming import Homecoming
+from draftcell.cell.handover.lag import Syncs
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.ridership import ridership_of
 from draftcell.cell.service import Resources, Service
@@ -61,7 +62,8 @@ class Cell:
         self._riders: riders.Riders | None = None  # for the first moments after a planned handover to this server
         self._handing_over = ""  # the primary that last asked this server to take the cell
         self._departures = Departures(context, resources, self._moved_on)
-        self._syncs = Delays()
+        self._syncs = Syncs()
+        self._homecoming = Homecoming()
         self._consider_at = self._listen_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
         self.unshaped_at = -math.inf  # when the shaper last failed it
@@ -81,7 +83,7 @@ class Cell:
             connection.close(f"this server no longer holds cell {self.settings.id}")
 
     def tick(self, now: float, elapsed_s: float) -> None:
-        self._syncs.note(now, self.context.copy.stalled_s(now))
+        self._syncs.tick(now, self.context.copy.synced, self.context.copy.stalled_s(now))
         self.replica.tick(now, elapsed_s)
         if (service := self.service) is not None:
             self.meter.confirmed(service.primary.fresh_at)
@@ -107,6 +109,8 @@ class Cell:
         if standing != self._standing:
             self._standing, self._consider_at = standing, 0.0  # so that phones are bridged at once
             self.relay.follow(self.replica.record)
+            if record := self.replica.record:
+                self._homecoming.led(record.primary.name == self.context.candidates[0], now)
             self.announce()
         if self._riders and service and self.serving:  # after the news of who leads
             self._riders.resume(now)
@@ -174,11 +178,20 @@ class Cell:
         move = now < self.unshaped_at + rule.UNSHAPED_S, self._resume_cost.rider_s * len(self.connections)
         limping = sound and leads and stalls.stalling and not (hung or unfit)
         healthy, draining = healthy and not unfit, resources.draining or leaving
-        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping)
+        pace = runner.latest_batches(now), self._syncs.usual_s
+        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping, *pace)
 
     def _inheriting(self) -> bool:
-        taken = (cell.service for cell in self._cells.values() if cell is not self and cell.taking(missed=None))
-        return any(service is None or service.scheduler.seats.served_s < PROMISED_WAIT_S for service in taken)
+        """Whether another cell is on its way to this server, or has only just come."""
+        for cell in self._cells.values():
+            if cell is self:
+                continue
+            if cell.service is not None:
+                if cell.service.scheduler.seats.served_s < PROMISED_WAIT_S:
+                    return True
+            elif cell.taking(missed=None) or (cell.replica.election and cell.replica.election.request):
+                return True
+        return False
 
     def _second_in_line(self) -> bool:
         """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""
@@ -237,7 +250,7 @@ class Cell:
         lag_s = message.lag_s if isinstance(message, peer.Handover) else 0.0
         if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
-        if isinstance(message, peer.Handover) and message.reason == SWAMPED and self._inheriting():
+        if isinstance(message, peer.Handover) and message.reason in rule.MERELY_SLOW and self._inheriting():
             return  # likewise
         if isinstance(message, peer.Fetch):
             self._departures.asked(sender.name, message, service, now)
@@ -290,8 +303,8 @@ class Cell:
         if not isinstance(role, Primary) and role.follows(sender, prepare.epoch):
             reached = reach.answering(self.connections, prepare.phones, now)
             loop = self._resources.loop
-            doubted = prepare.slower or loop.runner.slow or self.condition().lacks(len(self.connections))
-            if prepare.planned and (doubted or loop.runner.unproven):
+            doubted = loop.runner.slow or loop.runner.unproven or self.condition().lacks(len(self.connections))
+            if prepare.measure or (prepare.planned and doubted):
                 loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
             waiting_for = self._lacking() if prepare.planned else ""
             pace = self._resources.prefill.pace
@@ -370,6 +383,8 @@ class Cell:
     def _begin(self, primary: Primary) -> Occupant:
         self.relay.follow(primary.membership.record)  # the last primary's acks may have skipped this disk
         self.service = Service(self.context, self.settings, self._resources, primary, self.meter, self.connections)
+        self._homecoming.succeeded(primary.request is None, self.context.clock.time())
+        self.service.handover.home_steady_s = self._homecoming.steady_s
         self._rates.follow(self.settings, self.service.shares, len(self.connections))
         planned = (request := primary.request) is not None and not request.unhealthy and request.reason != UNREACHED
         self._relayed.follow(self._handing_over * planned)
@@ -388,7 +403,7 @@ class Cell:
             now, successor = self.context.clock.time(), self.service.handover.asked
             if self.service.handover.reason == UNSHAPED:
                 self.unshaped_at = now
-            if self.service.handover.reason == SWAMPED:
+            if self.service.handover.reason == rule.SWAMPED:
                 self._resources.shortage.gave_up_a_cell(now)
             if successor and (owed := riders.resumes(self.service.scheduler, now)):
                 self.relay.handed_over(now)

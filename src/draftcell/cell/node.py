@@ -13,6 +13,7 @@ from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
 from draftcell.cell.erasures.store import ErasureStore
 from draftcell.cell.former import FormerCandidates
+from draftcell.cell.handover import evidence
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.cell.health import concerns
@@ -421,12 +422,15 @@ class Node:
         dark = [number for number, each in self.cells.items() if (was := self._found.get(number)) and each.dark(was)]
         return bool(dark) and cell not in dark
 
-    def _may_help(self, cell: int) -> bool:
+    def _may_help(self, cell: int, their_batch_s: float = 0.0) -> bool:
         if self._found.get(cell) and self._yields(cell):  # one that it had no copy of may be dark too
             return False
         stalls, runner, absent = self.resources.stalls, self.resources.loop.runner, self.resources.model.absent
         late = stalls.stalling or STEPS * stalls.late_s > RESERVE_S  # its loss would cost a guest less
-        return runner.may_help(self._clock.time(), stalls.woke_at) and not (late or absent)
+        now = self._clock.time()
+        if runner.slowed(now) and evidence.guests_had_better_leave(runner.latest_batches(now), their_batch_s):
+            return False
+        return runner.may_help(now, stalls.woke_at) and not (late or absent)
 
     def _own(self, cell: int) -> list[Container[bytes]] | None:
         """The sessions that it checks even without lending: those that began here, or any of a cell that it holds."""
@@ -446,7 +450,8 @@ class Node:
             self.lender.borrowed(sender.name, message, None if resources.fleet.lend else self._own(message.cell))
             resources.loop.wake()
         elif isinstance(message, Warm):
-            stock = self.lender.stock(message, resources.checked(), self._may_help(message.cell), resources.draining)
+            working = self._may_help(message.cell, message.batch_s)
+            stock = self.lender.stock(message, resources.checked(), working, resources.draining)
             stock.starting = resources.starting()
             stock.leaving_s = 0.0 if resources.shortage.starved else stock.leaving_s
             self._send(sender.name, stock)

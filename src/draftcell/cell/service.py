@@ -7,7 +7,8 @@ from math import inf
 from statistics import median
 from typing import TYPE_CHECKING
 
-from draftcell.cell.handover.handover import OUTPACED, STALLING, SWAMPED, Handover
+from draftcell.cell.handover import evidence, rule
+from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lag import Stalls
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, UNSHAPED_S, Load, Plight, far_slower, rides_out
@@ -260,7 +261,8 @@ class Service:
         stalls = self._resources.stalls
         may_pass = stalls.repeated_s > HEARTBEAT_S if stalls.crawling else own.starved
         plight = self._plight(now, own, relays)._replace(second=second, unshaped=unshaped, may_pass=may_pass)
-        self.handover.consider(now, own, plight)
+        self.handover.consider(now, own, plight._replace(batches=own.batches, sync_s=own.sync_s))
+        self.helpers.batch_s = own.batches.most_s if own.batches.recent else 0.0
         if self.handover.reason:
             self._resources.leaving = self._context.cell, now
         self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving
@@ -276,41 +278,43 @@ class Service:
         probe_s = now - runner.ends_at - self._resources.verifier.patience_s  # trial batches are slow, but they end
         swamped = self._swamped(now, own, wait_s)
         delays_s = {
-            STALLING: stalls.repeated_s,
-            SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * stalls.crawling) * swamped,
+            rule.STALLING: stalls.repeated_s,
+            rule.SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * stalls.crawling) * swamped,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
-            "its verifier has become slow": max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
-            OUTPACED: TOO_LONG_S * bool(least_room := self._outpaced(now)),
-            "its disk has stalled": min(disk_s, awake_s),
-            "its standbys confirm its writes late": min(held_s, awake_s) * (held_s > 2 * disk_s),
+            rule.SLOW_VERIFIER: max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
+            rule.OUTPACED: TOO_LONG_S * self._outpaced(now, own),
+            rule.STUCK_DISK if evidence.stuck(disk_s, own.sync_s) else rule.SLOW_DISK: min(disk_s, awake_s),
+            rule.UNCONFIRMED: min(held_s, awake_s) * (held_s > 2 * disk_s),
         }
         reason = max(delays_s, key=delays_s.__getitem__)
         delay_s = delays_s[reason]
         lost_s = stalls.lost_s * (swamped or stalls.repeated_s > LATE_S / 2)  # shorter stalls only make it slower
         if lost_s > delay_s:
-            reason = STALLING
+            reason = rule.STALLING
         cost, lag_s = self._resources.cost, max(delay_s, lost_s)
         load = Load(cost.max_batch, cost.batch_s(), self.scheduler.at_home, self._resources.checked())
         phones_there = max((each.condition.phones for each in self.handover.successors.listed), default=0)
         unreached, stopping = self.reach.cut_off(now, phones_there), self._resources.stopping
         sessions, pooled = self.scheduler.running, self._resources.fleet.lend
         hosts = [_load(helper) for helper in self.helpers.up() if helper.sessions]
-        short = reason == SWAMPED or (reason == STALLING and not cost.cpu.spare and delay_s < STALLED_S)
-        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * short, least_room * (reason == OUTPACED)
+        short = reason == rule.SWAMPED or (reason == rule.STALLING and not cost.cpu.spare and delay_s < STALLED_S)
+        cpu = swamped, (cost.cpu.turns_s + TICK / TICK_S) * short
         return Plight(sessions, wait_s, delay_s, lag_s, reason, load, unreached, relays, stopping, pooled, hosts, *cpu)
 
-    def _outpaced(self, now: float) -> int:
-        """If replies wait too long for this verifier's trial batches or prefill, and a standby's is much quicker: the
-        room that shows one to be so. A verifier that was slow from its start has nothing else to tell that by."""
-        prefill, cost = self._resources.prefill, self._resources.cost
+    def _outpaced(self, now: float, own: Condition) -> bool:
+        """Whether replies wait too long for this verifier's trial batches or prefill, and a standby's seems much
+        quicker. A verifier that was slow from its start has nothing else to tell that by."""
+        prefill = self._resources.prefill
         probing = not self._resources.loop.runner.measured and now > self._began_at + TOO_LONG_S
         if not (prefill.queue.waiting[Rank.URGENT] or (probing and self.scheduler.placement.texts)):
-            return 0
+            return False
         in_time = int(PROMISED_RESUME_S * prefill_rate(prefill.pace.speed, 0))
-        room = QUICKER * capacity.sessions(cost, after_loss=True, resuming=True)
         late = probing or prefill.queue.tokens(Rank.URGENT, in_time) > in_time
-        return room * (late and any(each.condition.room >= room for each in self.handover.successors.listed))
+        standbys = (each.condition.batches for each in self.handover.successors.listed if each.condition.room)
+        return late and any(
+            evidence.seems_quicker(own.batches, each, self.scheduler.running, QUICKER) for each in standbys
+        )
 
     def _swamped(self, now: float, own: Condition, wait_s: float) -> bool:
         """Any heir is at first. Of several cells, the last to come goes first, unless none has time to wait.

@@ -6,12 +6,14 @@ from math import inf
 from statistics import median
 
 from draftcell.control.estimates.cost import VerifierCost
+from draftcell.engine.latest_batches import LatestBatches
 from draftcell.engine.meter import BatchMeter
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.probe import probes
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.ports import Clock
 from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.peer import Batches
 from draftcell.replication.timing import LATE_S
 
 SLOW = 2.0  # times as long as was predicted, for most of the last few batches
@@ -41,9 +43,10 @@ class BatchRunner:
         self._probes = probes(verifier, prefill, clock.time())
         self._warmed_up, self._overran_s = False, 0.0
         self._recent = deque([1.0] * RECENT_BATCHES, maxlen=RECENT_BATCHES)  # times taken over times predicted
+        self._latest = LatestBatches(cost)
         self.probing_again = False  # a batch that was queued meanwhile would run with the trial text still cached
         self._unproven = 0  # batches, until those since it last hung are most of the recent ones
-        self._probed_at = self._late_at = -inf
+        self._probed_at = self._late_at = self._slow_at = -inf
         self._probe(None)
 
     @property
@@ -63,6 +66,13 @@ class BatchRunner:
     def unproven(self) -> bool:
         """It has hung, and has run too few batches since to show whether it is slow."""
         return self._unproven > 0
+
+    def latest_batches(self, now: float) -> Batches:
+        """The fit takes hundreds of batches to follow a change of speed, so other servers are told this."""
+        running = None
+        if self.batches and now > self.ends_at:
+            running = 1 + (now - self.ends_at) / self.last_s
+        return self._latest.summary(now, running)
 
     def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         """Measure an idle verifier again. Slow batches among these leave the fit alone, or slow would become usual."""
@@ -95,6 +105,10 @@ class BatchRunner:
             self._late_at = now
         return self.measured and not self.hung(now, since) and now > self._late_at + PROMISED_WAIT_S
 
+    def slowed(self, now: float) -> bool:
+        """Whether its batches have lately taken far longer than it told other cells to expect."""
+        return now <= self._slow_at + PROMISED_WAIT_S
+
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
         """`reserved` is the cache that was set aside for what the batch yields."""
         drafted = sum([len(job.draft) for job in jobs])
@@ -110,9 +124,12 @@ class BatchRunner:
                 self._overran_s = late_s * (late_s > max(LATE_S, predicted_s))
                 self._recent.append((verified.end - verified.start) / predicted_s)
                 if verified.end - verified.start <= max(SLOW * predicted_s, predicted_s + LATE_S / RECENT_BATCHES):
-                    self._late_at = -inf
+                    self._late_at = self._slow_at = -inf
                 elif self.slow:
-                    self._late_at = verified.end
+                    self._slow_at = verified.end
+            if self._warmed_up and verified.typical:
+                took_s = verified.end - verified.start
+                self._latest.ended(self._clock.time(), took_s, len(jobs), drafted, prefilled)
             passing = self.probing_again and verified.end - verified.start > SLOW * predicted_s
             if self._warmed_up and verified.typical and not passing:
                 self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)

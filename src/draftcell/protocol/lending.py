@@ -74,6 +74,7 @@ class Warm(Message):
     hope: Amount = 0  # what it would claim besides, for a text that it has refused
     brings: dict[str, Amount] = {}  # by server: the cache that its loss would take there, for this cell's texts alone
     planned: bool = True  # until a new primary has made a plan, what the last one counted on stands
+    batch_s: Rate = 0.0  # the most that the primary's own batches take just now, or 0 if it runs none
 
 
 class Foresee(Message):

@@ -232,6 +232,15 @@ class Removal(Struct, array_like=True, frozen=True, gc=False):
         return self.knew(found) and self.progress > found.progress
 
 
+class Batches(Struct, array_like=True, frozen=True, gc=False):
+    """How quick a server's verifier was when it last ran."""
+
+    slots: Annotated[int, Meta(ge=1, le=2**31)] = 1
+    least_s: Seconds = 0.0  # of a batch with no drafts or prefill, at the size that its batches have
+    most_s: Seconds = 0.0  # and of a full one
+    recent: bool = False  # one has ended within the last second
+
+
 class Condition(Struct, array_like=True, frozen=True, gc=False):
     """How fit a server is to lead a cell."""
 
@@ -253,6 +262,8 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     resumes_s: Seconds = 0.0  # of CPU, that it would take to resume those phones
     hung: bool = False  # its verifier
     limping: bool = False  # it is unhealthy only because its process keeps stalling
+    batches: Batches = Batches()
+    sync_s: Seconds = 0.0  # that its disk's recent writes have usually taken
 
     @property
     def retention(self) -> Retention:
@@ -387,7 +398,7 @@ class Prepare(Step):
     phones: list[str]  # to try to reach; if none, any that have a link
     planned: bool  # so there is time to get ready
     brief: bool = False  # the move is about to be made, so the standby should keep its batches short
-    slower: bool = False  # the move does not fit, and the standby's batches are said to be longer than the primary's
+    measure: bool = False  # the move depends on how quick its verifier is now, so an idle one should run trial batches
 
 
 class Prepared(Step):

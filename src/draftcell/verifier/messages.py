@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from draftcell.protocol.lending import Rank
+from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
 
 
@@ -54,4 +55,5 @@ class Terms(Struct, frozen=True):
     slow: bool
     patience_s: float
     measured: bool  # until then a worker keeps copies, and serves no phone
+    batches: Batches = Batches()  # of the whole verifier
     squeezed: bool = False  # some worker's slices exceed its share, so the others should say when they are behind

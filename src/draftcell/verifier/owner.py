@@ -94,6 +94,7 @@ class Owner:
             slow=self.runner.slow,
             patience_s=self._verifier.patience_s,
             measured=self.runner.measured,
+            batches=self.runner.latest_batches(self._clock.time()),
             squeezed=max(self._excess) > MOST_EXCESS,
         )
 

@@ -15,6 +15,7 @@ from draftcell.models.base import CHAIN, Job, RequestReader, Verified, Verifier
 from draftcell.ports import Clock
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_BYTES
 from draftcell.verifier.messages import Demand, Row, Slice, Terms
@@ -183,6 +184,9 @@ class SliceRunner(BatchRunner):
     @property
     def unproven(self) -> bool:
         return False  # the owner's trial batches are no slices, and would never clear it
+
+    def latest_batches(self, now: float) -> Batches:
+        return self._shared.cost.terms.batches
 
     def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         self._shared.wants_probe = True

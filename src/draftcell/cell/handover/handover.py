@@ -8,8 +8,9 @@ from collections.abc import Callable
 from math import inf
 
 from draftcell.cell.handover import rule
+from draftcell.cell.handover.homecoming import USUAL_S
 from draftcell.cell.handover.reach import Reach
-from draftcell.cell.handover.rule import Plight
+from draftcell.cell.handover.rule import OVERFULL, SWAMPED, Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.engine.lending.guard import Guard
@@ -27,10 +28,6 @@ READY_WITHIN_S = 8.0  # for spare links and copies. A move needs neither, unless
 RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use its relay until their own links wake
 DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
-OVERFULL = "its verifier has too few turns for its sessions"
-SWAMPED = "its process is short of CPU"
-STALLING = "its process keeps stalling"
-OUTPACED = "its verifier would resume the replies too late"
 UNREACHED = "phones do not reach it"
 UNSHAPED = "it does not reach the shaper"
 
@@ -55,6 +52,7 @@ class Handover:
         self.leaving = False  # it will be made as soon as the waits in progress are at their shortest
         self.reason = ""  # for which a standby is being asked to take the cell
         self.asked = ""  # the last to be asked, if that was for a drain or the return home
+        self.home_steady_s = USUAL_S  # for which the home must have kept up
         self._context = context
         self._primary = primary
         self._reach = reach
@@ -90,9 +88,11 @@ class Handover:
         self.closing |= closed and (own.draining or self.leaving)  # or those who were refused would fill it again
 
     def _unplanned(self, fit: list[Successor], plight: Plight, now: float) -> bool:
+        suspect = rule.suspects_its_verifier(plight)
         for successor in fit:
-            if plight.unreached:
-                self._poll(successor, planned=False)
+            measure = suspect and not successor.condition.batches.recent
+            if plight.unreached or measure:
+                self._poll(successor, planned=False, measure=measure)
             if rule.should_move(plight, successor.condition, reached := successor.reached(now), now < self._cool_at):
                 if plight.unreached and reached:
                     self._ask(successor, UNREACHED, 0.0, now)
@@ -156,8 +156,8 @@ class Handover:
 
     def _settled(self, home: Successor, now: float) -> bool:
         """It is the home server, it has kept up for a while, and phones are not still arriving."""
-        since = max(home.follower.in_step_at, home.follower.late_at, self._crowd[1])
-        at = max(since + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
+        steady_at = max(home.follower.in_step_at, home.follower.late_at) + self.home_steady_s
+        at = max(steady_at, self._crowd[1] + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
         return home.name == self._context.candidates[0] and now >= at
 
     def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
@@ -179,7 +179,7 @@ class Handover:
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
         # Whatever holds the move, since a slow verifier is then measured again.
-        self._poll(successor, planned=True, slower=self._thinning and MARGIN * successor.batch_s > load.batch_s)
+        self._poll(successor, planned=True, measure=self._thinning and MARGIN * successor.batch_s > load.batch_s)
         patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
         cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
@@ -189,10 +189,10 @@ class Handover:
             self.held = self.held or f"phones are still opening spare links to {name}"
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
 
-    def _poll(self, successor: Successor, planned: bool, slower: bool = False) -> None:
+    def _poll(self, successor: Successor, planned: bool, measure: bool = False) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         phones = self._reach.linked() if planned else list(self._reach.sample)
-        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self._brief, slower))
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self._brief, measure))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at

@@ -2,6 +2,7 @@
 
 from collections import deque
 from math import inf
+from statistics import median
 
 from draftcell.ports import Clock
 from draftcell.protocol.limits import PROMISED_WAIT_S
@@ -10,6 +11,7 @@ from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
 TIMER_S = 0.002  # any timer may be this late
 LATE_MEMORY_S = 1.0
 BATCH_TURNS = 4  # of the loop, in which it hears the end of two batches
+RECENT_SYNCS = 5
 
 
 class Delays:
@@ -29,6 +31,27 @@ class Delays:
                 ended.popleft()
             lengths_s = sorted([0.0, 0.0, *(each for _, each in ended)])
             self.repeated_s, self.longest_s, self.total_s = *lengths_s[-2:], sum(lengths_s)
+
+
+class Syncs(Delays):
+    """Owns how long a cell's writes have lately waited, and how long the disk took over each group of them."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.usual_s = 0.0  # to within a tick, and so 0 for a quick disk
+        self._took_s = deque([0.0] * RECENT_SYNCS, maxlen=RECENT_SYNCS)
+        self._synced = 0
+        self._synced_at = -inf
+        self._running_s = 0.0  # the group that was under way at the last tick
+
+    def tick(self, now: float, synced: int, stalled_s: float) -> None:
+        """`synced` counts the writes that are done, and the oldest of the others has waited `stalled_s`."""
+        self.note(now, stalled_s)
+        if synced != self._synced:
+            self._synced, self._synced_at = synced, now
+            self._took_s.append(self._running_s)
+            self.usual_s = median(self._took_s)
+        self._running_s = min(stalled_s, now - self._synced_at)
 
 
 class Stalls(Delays):

@@ -4,6 +4,8 @@ A cell moves when its deadlines are being missed or are about to be, and the suc
 would do better. Long waits alone prove nothing: a crowd, a cold cache or a fault that every server shares would go with
 the cell. So both servers are judged by their **lag**, which is what the machine adds to a wait, whatever its load.
 The one crowd that would not go with the cell is more than this verifier has turns for, where the successor has them.
+
+Lag shows only in a server that has the work. So to leave a slow verifier or disk, a cell also needs `evidence`.
 """
 
 from collections.abc import Sequence
@@ -11,11 +13,12 @@ from math import ceil
 from statistics import fmean
 from typing import NamedTuple
 
+from draftcell.cell.handover import evidence
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.pool.forecast import STEPS, Loss, wait_s
 from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
-from draftcell.protocol.peer import Condition
+from draftcell.protocol.peer import Batches, Condition
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, PROBE_EVERY_S
 
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
@@ -26,6 +29,17 @@ UNSHAPED_S = 2 * PROBE_EVERY_S + ANSWER_S  # by which every standby that lacks t
 UNPLANNED_STEPS = 2
 FAR_SLOWER = 10  # times. A late process does more at each visit to a link, by which that is measured.
 QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
+
+STALLING = "its process keeps stalling"
+SWAMPED = "its process is short of CPU"
+SLOW_VERIFIER = "its verifier has become slow"
+OUTPACED = "its verifier would resume the replies too late"
+OVERFULL = "its verifier has too few turns for its sessions"
+SLOW_DISK = "its disk is slow"
+STUCK_DISK = "its disk has stalled"
+UNCONFIRMED = "its standbys confirm its writes late"
+# A primary that is merely slow still serves. Its successor can show how it copes with one cell before it takes another.
+MERELY_SLOW = (SWAMPED, SLOW_VERIFIER, OUTPACED, OVERFULL, SLOW_DISK)
 
 
 class Load(NamedTuple):
@@ -65,10 +79,11 @@ class Plight(NamedTuple):
     hosts: Sequence[Load] = ()  # the helpers that do
     swamped: bool = False  # its process is short of CPU, and it is this cell's turn to go
     turns_s: float = 0.0  # that its process gives, plus what punctual ticks would cost, if its own work holds it up
-    least_room: int = 0  # that shows a successor's verifier to be much quicker, if this one holds the cell up
     second: bool = False  # another of its cells is leaving, which may be enough
     unshaped: bool = False  # the shaper has long been silent, so no phone can be given a share
     may_pass: bool = False  # it is short of CPU, but is getting by, or crawls only while its host stops it
+    batches: Batches = Batches()
+    sync_s: float = 0.0
 
 
 def failing(own: Plight) -> bool:
@@ -106,13 +121,35 @@ def better(own_lag_s: float, their_lag_s: float) -> bool:
 
 
 def quicker(own: Plight, successor: Condition) -> bool:
-    """The primary's own work would go with the cell, so if that holds it up, the successor must do it much faster.
+    """The primary's own work would go with the cell, so if that holds it up, the successor must do it faster."""
+    if own.reason in (SLOW_VERIFIER, OUTPACED):
+        return evidence.quicker_batches(own.batches, successor.batches, own.sessions)
+    if own.reason in (SLOW_DISK, STUCK_DISK):
+        return evidence.quicker_syncs(own.delay_s, own.sync_s, successor.sync_s)
+    if own.reason == UNCONFIRMED:  # which their own disks may explain, with no fault in this server's links
+        return evidence.stuck(own.delay_s, successor.sync_s)
+    return quicker_process(own, successor)
 
-    One whose host withholds CPU takes that time for spare.
-    """
-    sound = not successor.starved and successor.lag_s < LATE_S
-    process = not own.turns_s or (sound and successor.turns_s >= QUICKER * own.turns_s)
-    return process and successor.room >= own.least_room
+
+def quicker_process(own: Plight, successor: Condition) -> bool:
+    """One whose host withholds CPU takes that time for spare."""
+    if not own.turns_s:
+        return True
+    return not successor.starved and successor.lag_s < LATE_S and successor.turns_s >= QUICKER * own.turns_s
+
+
+def has_the_turns(own: Plight, successor: Condition) -> bool:
+    """Its room follows from a fit of all its batches, so its recent ones must bear that out."""
+    if not (successor.willing and successor.batches.recent):
+        return False
+    return evidence.longest_round_s(own.sessions, successor.batches) <= PROMISED_WAIT_S
+
+
+def suspects_its_verifier(own: Plight) -> bool:
+    """Whether idle standbys should be measured. That starts at the first late batch, so that no move waits for it."""
+    if own.batches.most_s > own.load.batch_s + LATE_S:
+        return True
+    return own.reason in (SLOW_VERIFIER, OUTPACED) or overfull(own)
 
 
 def lagging(own: Plight, successor: Condition) -> bool:
@@ -124,7 +161,7 @@ def lagging(own: Plight, successor: Condition) -> bool:
 def relieves(own: Plight, successor: Condition) -> bool:
     """A swamped primary's riders will be late, so it need not wait for a deadline to be in danger."""
     busy = successor.starved or successor.lacks(own.sessions * max(successor.cells, 1))
-    return not busy and own.lag_s > 2 * successor.lag_s and quicker(own, successor)
+    return not busy and own.lag_s > 2 * successor.lag_s and quicker_process(own, successor)
 
 
 def resumes_s(own: Plight, successor: Condition) -> float:
@@ -150,7 +187,9 @@ def should_move(own: Plight, successor: Condition, reached: bool, cooling: bool)
         return True
     stopped = own.delay_s > TOO_LONG_S
     roomy = not (cooling or successor.lacks(own.sessions) or too_late(own, successor))
-    return (roomy and overfull(own) and successor.willing) or ((stopped or roomy) and lagging(own, successor))
+    if roomy and overfull(own) and has_the_turns(own, successor):
+        return True
+    return (stopped or roomy) and lagging(own, successor)
 
 
 def next_cooldown_s(cooldown_s: float, led_s: float, doubling: bool) -> float:

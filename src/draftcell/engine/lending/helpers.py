@@ -139,6 +139,7 @@ class Helpers:
         self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
         self.steady = False  # the cell's plan, so they share half as many polls
         self.planned = False  # see `Warm`
+        self.batch_s = 0.0  # likewise
         self._all_polled_at = -inf
         self._context = context
         self._polls = epoch << 32
@@ -217,6 +218,7 @@ class Helpers:
         state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief
         warm = Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state, helper.hope, helper.brings)
         warm.planned = self.planned
+        warm.batch_s = self.batch_s
         self._context.send(helper.name, warm)
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 
