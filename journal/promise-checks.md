@@ -19,7 +19,7 @@ It ran two storms of four minutes at 44cbeef1, with no controls: 24 faults, 2,49
 | --- | --- |
 | Exact and Saved, in 6,526 resumes; 27 erasures; 3 revocations | Held |
 | The 5 s | **Broken** after power cuts, with four or five servers on two cores, and in 14 moves across a cut |
-| A deposed primary acknowledges nothing more | **Broken** once. A hub woke from a pause and sent one token, 1 s after the next epoch's first. The token stood, and may have been saved before the pause. |
+| A deposed primary acknowledges nothing more | **Broken** once. A hub woke from a pause and sent one token, 1 s after the next epoch's first. The token stood, and [may have been saved before the pause](bugs/deposed-primary-sent-a-token.md). |
 | An unexpired notice is known | **Broken** once, for another cell's notice across a cut |
 
 At the same commit, 9 of 1,537 fresh seeds of `chaos` failed. Five were late, and two [prefilled a lost text](bugs/lost-text-was-warmed.md). Seed 104000937 of `wavering` acknowledged text that differed from an earlier ack, which no phone had taken.

@@ -434,3 +434,4 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
 | [A phone with no drafter lost its request if it moved before admission](notice-is-unknown-after-a-move.md) | fixed | [designing notices](../notices.md#phones-fetch-it) |
+| [A deposed primary sent one more token](deposed-primary-sent-a-token.md) | fixed | [the nineteenth check of the promises](../promise-checks.md#the-nineteenth-check) |
