@@ -18,6 +18,7 @@ def test_trees_keep_the_promises_through_faults(seed, monkeypatch):
     monkeypatch.setattr(chaos, "_draw_scenario", ranked)
     monkeypatch.setattr(chaos.Storm, "_press", lambda storm, pressure: None)  # those fleets draft no trees
     monkeypatch.setattr(chaos.Storm, "_restore", lambda storm: None)  # nor does this one
+    monkeypatch.delitem(chaos.LATER_RUNS, "zones")  # so that each seed runs the fleets that it always has
     outcome = chaos.run_seed(seed)
     assert outcome.failure == ""
     assert outcome.faults and outcome.checks

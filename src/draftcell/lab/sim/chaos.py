@@ -9,6 +9,7 @@ Three seeds in ten have a hub, whose workers also die and hang one by one.
 In a fifth, a fleet changes its model.
 In two fifths, a fleet has stations with a disk on site, whose backhaul is cut.
 In a tenth, a fleet meets its faults while computing takes time.
+In three tenths, a fleet has zones that fail whole, room for one loss or two, and often stations with no verifier.
 """
 
 import logging
@@ -41,7 +42,7 @@ from draftcell.lab.sim.world import LateError, ViolationError
 from draftcell.protocol.peer import Record
 from draftcell.replication import catch_up
 from draftcell.replication import session_log as copy
-from draftcell.settings import ControlSettings, PolicyName
+from draftcell.settings import ControlSettings, OwnVerifier, PolicyName
 
 # So that a cell of a dozen phones compacts its log and catches up in chunks, as a full one does.
 SMALL_LIMITS = (
@@ -74,6 +75,7 @@ class Run(Struct, frozen=True):
     switching: bool = False  # its model changes
     sited: bool = False  # some of its stations have a site disk
     busy: bool = False  # computing takes time
+    zoned: bool = False  # its servers are in zones, and some may have no verifier
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
@@ -127,8 +129,16 @@ BUSY_RUNS = {
     Run(orderly=False, busy=True): 0.05,
     None: 0.90,
 }
+ZONED_RUNS = {
+    Run(orderly=True, zoned=True, policies=PROMISING): 0.06,
+    Run(orderly=True, cached=True, zoned=True, policies=PROMISING): 0.12,
+    Run(orderly=False, zoned=True, wavering=True): 0.06,
+    Run(orderly=False, cached=True, zoned=True): 0.06,
+    None: 0.70,
+}
 LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
 LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS, "sited": SITED_RUNS, "busy": BUSY_RUNS}
+LATER_RUNS |= {"zones": ZONED_RUNS}
 
 FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
@@ -234,6 +244,10 @@ class Storm:
             homes = [cell for cell in scenario.cells if cell == scenario.phones[0].cell or rng.random() < 0.3]
             scenario = replace(scenario, stations=tuple(StationSpec(server=home, site_disk=True) for home in homes))
             self.say(f"site disks at {homes}")
+        if run.zoned:
+            scenario = _zoned(rng, scenario)
+            self.say(f"zones {[station.zone for station in scenario.stations]}, with room to lose {scenario.losses}")
+            self.say(f"no verifier at {[station.server for station in scenario.stations if station.verifier.absent]}")
         control = ControlSettings(policy=rng.choice(run.policies))
         lending = "lending" if scenario.lend else "no lending"
         self.say(f"{scenario.servers} servers, {scenario.standbys} standbys, cells {scenario.cells}, {lending}")
@@ -381,6 +395,22 @@ def _hub(rng: random.Random, scenario: Scenario) -> Scenario:
     groups = [replace(first, cell=cell, count=rng.choice((1, 3, 8))) for cell in cells]
     station = StationSpec(server=first.cell, cells=(first.cell, *cells))
     return replace(scenario, phones=(*scenario.phones, *groups), stations=(station,))
+
+
+def _zoned(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Three or four zones of two or three neighbours. Each zone keeps a verifier, so that any two may be lost."""
+    zones, size = rng.choice(((3, 2), (3, 3), (4, 2), (4, 2), (4, 3)))
+    absent_share = rng.choice((0, 0.5, 1))
+    stations = []
+    for zone in range(zones):
+        servers = range(zone * size, (zone + 1) * size)
+        equipped = rng.choice(servers)
+        for server in servers:
+            absent = server != equipped and rng.random() < absent_share
+            verifier = OwnVerifier(absent=True) if absent else OwnVerifier()
+            stations.append(StationSpec(server=server, zone=f"z{zone}", verifier=verifier))
+    lend = scenario.lend or absent_share > 0
+    return replace(scenario, servers=zones * size, stations=tuple(stations), lend=lend, losses=rng.choice((1, 2)))
 
 
 def _cached(rng: random.Random, scenario: Scenario) -> Scenario:

@@ -32,7 +32,10 @@ OF_THE_RADIO = ("dead_air", "new_address")
 BY_HAND = ("move", "edit_fleet", "remove_cell", "retire", "erase")
 KINDS = (*FORGETFUL, *CRASHES, *SILENCES, *LATE, *AILMENTS, *SLOWNESS, *OF_RECORDS, *OF_THE_RADIO, *BY_HAND)
 OF_A_SITE = ("backhaul_cut", "site_outage")  # only for a fleet that has one
-CAST_DOUBT = (*OF_RECORDS, "etcd_leader", "isolate", "backhaul_cut")  # a process stops following the store
+OF_A_ZONE = {"zone_outage": "power_loss", "zone_pause": "pause", "zone_cut": "isolate"}  # likewise, and what each does
+ZONES_TO_LOSE_TWO = 4  # so that two servers of every cell are left
+# A process stops following the store.
+CAST_DOUBT = (*OF_RECORDS, "etcd_leader", "isolate", "backhaul_cut", "zone_cut")
 HIDES = ("pause", "partition", "isolate", "kill")  # a good copy, while the bad ones come back
 OUTLASTS_RETENTION = ("pause", "partition", "split", "kill", "etcd_down", "remove_cell", "retire")
 LONGEST_FAULT_S = 25.0
@@ -60,6 +63,7 @@ class Strikes:
         self._lasting: Lasting | None = None
         self._of_workers = OF_A_WORKER * bool(trial.hardware.workers)
         self._sites = [(cell.home, cell.site_disk) for cell in trial.fleet.cells if cell.site_disk]
+        self._zones = sorted({server.zone for server in trial.fleet.servers if server.zone})
         # Each cell's first rider stays, since the checker wants to see every cell serve somebody.
         phones = pairwise(draw_phones(trial.scenario))
         self._movers = [spec.phone for before, spec in phones if before.cell == spec.cell]
@@ -71,15 +75,31 @@ class Strikes:
         kinds = [kind for kind in ONE_AT_A_TIME if not (cached and kind in EMPTY_EVERY_CACHE)]
         kinds += self._of_workers * (len(kinds) // 2)
         kinds += ["backhaul_cut"] * len(kinds) * bool(self._sites)
+        kinds += list(OF_A_ZONE) * (len(kinds) // 2) * bool(self._zones)
         for _ in range(2):
             kind, for_s = rng.choice(kinds), rng.uniform(0.1, 4) + RESUME_WITHIN_S * (rng.random() < 0.3)
-            self._strike(kind, for_s)
+            if kind in OF_A_ZONE and len(self._zones) >= ZONES_TO_LOSE_TWO and rng.random() < 0.4:
+                self._lose_two_zones(kind, for_s)
+            else:
+                self._strike(kind, for_s)
             # A loss matters most when no running process can make up for it.
             if kind in FORGETFUL and not cached and rng.random() < 0.3:
                 self._strike("power_cut", for_s)
             trial.run_for(for_s + 1)
             trial.settle()
             trial.run_for(rng.uniform(3, 5))  # for the phones to open their spare links again
+
+    def _lose_two_zones(self, kind: str, for_s: float) -> None:
+        """The second goes once the cells have got over the first, which is still away. Both return after `for_s`."""
+        trial, rng = self._trial, self._rng
+        first, second = (self._machines_in(zone)[0] for zone in rng.sample(self._zones, 2))
+        apart_s = RESUME_WITHIN_S + rng.uniform(3, 5)
+        self._strike(kind, apart_s + for_s, machine=first)
+        trial.run_for(apart_s)
+        self._strike(rng.choice(list(OF_A_ZONE)), for_s, machine=second)
+
+    def _machines_in(self, zone: str) -> list[Machine]:
+        return [each for name, each in self._trial.machines.items() if self._trial.fleet.zone_of(name) == zone]
 
     def all_at_once(self, prefill_s: float) -> float:
         """Returns the time from which waits count. The cells get as long as after a power cut, and then 2 s more.
@@ -91,6 +111,7 @@ class Strikes:
         kinds += rng.sample((*FORGETFUL, "late_and_listed"), rng.choice((0, 0, 1, 3)))
         kinds += self._of_workers * 2
         kinds += rng.choices(OF_A_SITE, (3, 1), k=rng.randint(1, 4)) if self._sites else ()
+        kinds += rng.choices(list(OF_A_ZONE), k=rng.randint(1, 4)) if self._zones else ()
         gap_s, for_s = rng.choice((0.2, 0.6, 1.5)), rng.uniform(5, 20)
         lasting, self._raging = draw_lasting(trial, rng, for_s, self._say), True
         self._lasting, end_s = lasting, trial.now_s + for_s
@@ -189,6 +210,8 @@ class Strikes:
         if kind in OF_A_SITE:
             site = [machine, trial.machines[dict(self._sites)[machine.name]]]
             return faults.inject_into(*(("power_loss", site) if kind == "site_outage" else (kind, [machine])))
+        if kind in OF_A_ZONE:
+            return faults.inject_into(OF_A_ZONE[kind], self._machines_in(trial.fleet.zone_of(machine.name)))
         if kind == "remove_cell":
             return operations.remove_cell(trial, cell)
         if kind == "retire":
