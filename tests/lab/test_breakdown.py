@@ -94,8 +94,22 @@ def test_a_recovery_is_timed_from_its_fault(trace):
 
 
 def test_a_threads_computing_is_counted_and_its_sleep_is_not():
-    program = "import time; print(flush=True); input(); t = time.process_time()\n"
-    program += "while time.process_time() < t + 0.3: sum(range(9999))\nprint(flush=True); input()"
+    """It is not the main thread, as in a server's writer."""
+    program = """
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+def compute():
+    while time.thread_time() < 0.3:
+        sum(range(9999))
+
+with ThreadPoolExecutor(1) as pool:
+    print(flush=True)
+    input()
+    pool.submit(compute).result()
+    print(flush=True)
+    input()
+"""
     threads = Threads(warmup_s=0)
     with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
         child.stdout.readline()

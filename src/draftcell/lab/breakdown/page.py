@@ -16,9 +16,10 @@ CAUSES = """The first three rows are medians. A prompt's time on the radio is wo
 and the other causes are measured."""
 USES = """Each batch's measured time is divided in the proportions of the verifier's costs. \
 Busiest and idlest are the parts of the time that single verifiers worked."""
-PROCESSES = """These are the kernel's counts for each process's main thread, after the warm-up. \
+PROCESSES = """These are the kernel's counts for each process, summed over its threads, after the warm-up. \
+Idle is what is left, so it is too low where threads overlap. \
 Time in the kernel is mostly sending and receiving. Time on disk is sampled once a second. \
-Cores used count every thread, over the whole run."""
+Cores used are over the whole run."""
 
 
 def paragraphs(trace: Trace, report: Report) -> Iterator[str]:

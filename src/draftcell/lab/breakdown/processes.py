@@ -13,7 +13,7 @@ HEADINGS = ("Computing", "In the kernel", "Waiting for a core", "On disk", "Idle
 def uses(processes: list[ProcessReport], trace: Trace) -> str:
     kinds = defaultdict(list)
     for process in processes:
-        if process.main_thread.measured_s:
+        if process.threads.measured_s:
             kinds[_kind(process.name, trace)].append(process)
     return table(["Processes", *HEADINGS], [_row(kind, kinds[kind]) for kind in sorted(kinds)])
 
@@ -29,17 +29,17 @@ def _kind(name: str, trace: Trace) -> str:
 
 
 def _row(kind: str, processes: list[ProcessReport]) -> list[str]:
-    threads = [process.main_thread for process in processes]
+    threads = [process.threads for process in processes]
     measured_s = sum(thread.measured_s for thread in threads)
     parts = [sum(times_s) / measured_s for times_s in zip(*map(_times_s, threads), strict=True)]
     percents = [f"{part:.1%}" for part in (*parts, max(1 - sum(parts), 0))]
     cores = sum(process.cpu_percent for process in processes) / 100
-    busiest = max(processes, key=lambda process: _running(process.main_thread))
+    busiest = max(processes, key=lambda process: _running(process.threads))
     return [
         f"{kind} ({len(processes)})",
         *percents,
         f"{cores:.2f}",
-        f"{busiest.name}, {_running(busiest.main_thread):.0%}",
+        f"{busiest.name}, {_running(busiest.threads):.0%}",
     ]
 
 

@@ -84,7 +84,7 @@ class Usage:
                 cpu_s=round(samples[-1].cpu_s, 2),
                 cpu_percent=_percent(samples[0], samples[-1]),
                 peak_memory_mb=round(max(sample.memory_mb for sample in samples), 1),
-                main_thread=self._threads.uses[name],
+                threads=self._threads.uses[name],
             )
             for name, samples in self._samples.items()
         ]

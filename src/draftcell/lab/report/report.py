@@ -67,7 +67,7 @@ class VerifierReport(Struct):
 
 
 class ThreadUse(Struct):
-    """After the warm-up, and while it lived. The rest of `measured_s` was idle."""
+    """The sums over a process's threads, after the warm-up and while it lived, which was for `measured_s`."""
 
     measured_s: float = 0.0
     computing_s: float = 0.0
@@ -81,7 +81,7 @@ class ProcessReport(Struct):
     cpu_s: float
     cpu_percent: float  # of one core
     peak_memory_mb: float
-    main_thread: ThreadUse = field(default_factory=ThreadUse)
+    threads: ThreadUse = field(default_factory=ThreadUse)
 
 
 class Report(Punctuality, kw_only=True):
