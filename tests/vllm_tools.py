@@ -27,7 +27,6 @@ def need_vllm():
 def vllm_settings(model, *arguments, **changes):
     """One thread, since on a busy machine several would wait for each other."""
     small = {"threads": 1, "cache_mb": 256, "max_batch": 8, "context_tokens": 1024} | changes
-    arguments = "--enforce-eager", *arguments
     return ModelSettings(name=f"vllm:{model}", vllm_python=str(PYTHON), vllm_args=arguments, **small)
 
 

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from draftcell.errors import UserError
 from draftcell.models.base import Job
 from draftcell.models.conformance import verify
+from draftcell.models.names import is_exact
 from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.phone import Request
-from draftcell.server.trial import FILE_NAME, TrialRecord
+from draftcell.server.trial import FILE_NAME, WITH_REPLIES, TrialRecord
 from draftcell.settings import ModelSettings
 
 WHOLE_TRIAL = range(100, 150)
@@ -118,3 +119,15 @@ def test_the_engines_own_restarts_after_a_hang_run_no_trial(server, caplog):
 
     assert server.start(hang) < 10
     assert caplog.text.count("the engine is starting again") == 2
+
+
+def test_with_exact_false_quantised_weights_serve_and_their_replies_are_no_part_of_the_fingerprint(server):
+    async def says_so(verifier):
+        assert not is_exact(verifier.fingerprint) and WITH_REPLIES not in verifier.fingerprint
+
+    server.weights.write_text("quantised")
+    server.change(exact=False)
+    assert server.start(says_so) == 0
+    server.change(exact=True)
+    with pytest.raises(UserError, match="fails its trial"):
+        server.start()

@@ -1,5 +1,6 @@
 """The server's account of vLLM's blocks, against a paged cache in which any wrong slot changes the reply."""
 
+import asyncio
 import random
 import zlib
 from contextlib import closing
@@ -10,6 +11,7 @@ from model_tools import Bench, Session
 
 from draftcell.models.base import Job
 from draftcell.models.conformance import ALONE, Examiner, make_requests, trials_of
+from draftcell.models.plugin.child import ClosedError
 from draftcell.models.vllm.blocks import Blocks
 from draftcell.models.vllm.messages import TOKEN_TYPE, Loaded
 from draftcell.protocol.phone import Request
@@ -116,3 +118,20 @@ def test_whatever_the_server_may_cache_fits(block_tokens):
         blocks.fit(holding := blocks.holding(b"%d" % key, start), start, start + length)
         taken += holding.blocks
     assert len(set(taken)) == len(taken) > 490
+
+
+def test_a_batch_that_a_stop_cuts_short_is_no_error(paged):
+    def cut_short(rows):
+        raise ClosedError
+
+    async def submit():
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(lambda _, context: heard.append(context))
+        paged.verifier.submit([Job(b"a", Request("When?", 1, 8), (), 0, [])], heard.append)
+        await loop.run_in_executor(paged.verifier._backend.thread, bool)
+        await asyncio.sleep(0)
+        loop.set_exception_handler(None)
+
+    heard, paged.process.run = [], cut_short
+    paged.runner.run(submit())
+    assert heard == []

@@ -6,6 +6,8 @@ import pytest
 from model_tools import Bench
 
 from draftcell.errors import UserError
+from draftcell.server.preflight import check_model
+from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.models
 
@@ -49,3 +51,8 @@ def test_an_environment_without_vllm_is_named_with_the_setting(runner, tiny_mode
     said = refusal(runner, tiny_model)
     assert f"{sys.executable} has no vLLM" in said and "model.vllm_python" in said
     assert "/no/python" in refusal(runner, tiny_model, vllm_python="/no/python")
+
+
+def test_a_server_does_not_agree_to_settings_with_which_it_could_not_start_vllm(runner, tiny_model):
+    with pytest.raises(UserError, match="has no vLLM"):
+        runner.run(check_model(ModelSettings(name=f"vllm:{tiny_model}", vllm_python=sys.executable)))

@@ -1,12 +1,13 @@
 """In bf16 on a CPU, vLLM's replies depend on the batch."""
 
 import asyncio
+import json
 import re
 
 import openai
 import pytest
 from model_tools import SMOL
-from vllm_tools import START_S, through_a_failover, vllm_fleet, vllm_settings
+from vllm_tools import START_S, primary_of, through_a_failover, vllm_fleet, vllm_settings
 
 from draftcell.errors import UserError
 from draftcell.lab.cluster.processes import running
@@ -18,6 +19,9 @@ from draftcell.server.trial import TrialRecord
 
 pytestmark = [pytest.mark.models, pytest.mark.vllm]
 BF16 = "--dtype", "bfloat16"
+LINES = ["Bakerloo", "Central"]
+ARGUMENTS = {"type": "object", "properties": {"line": {"enum": LINES}}, "required": ["line"]}
+TOOL = {"type": "function", "function": {"name": "delay", "parameters": ARGUMENTS | {"additionalProperties": False}}}
 
 
 def test_it_is_refused_by_default(tmp_path):
@@ -29,13 +33,18 @@ def test_it_is_refused_by_default(tmp_path):
 
 
 async def listed_by_a_gateway(fleet):
-    async with running("gateway", "--fleet", fleet.file, "--port", 0) as gateway:
+    """It has only a URL, so it writes chats by the published template."""
+    url = fleet.settings.phone_url(fleet.settings.server(primary_of(fleet)))
+    async with running("gateway", "--url", url, "--port", 0, "--patience-s", START_S) as gateway:
         while not (found := re.search(r"http://\S+/v1", line := (await gateway.stdout.readline()).decode())):
             assert line, "the gateway has ended"
         async with openai.AsyncOpenAI(base_url=found[0], api_key="unused", max_retries=10) as sdk:
             chat = [{"role": "user", "content": "Is the train late?"}]
-            answer = await sdk.chat.completions.create(model=SMOL, messages=chat, max_tokens=5)
-            assert answer.choices[0].message.content
+            answer = await sdk.chat.completions.create(
+                model=SMOL, messages=chat, tools=[TOOL], tool_choice="required", parallel_tool_calls=False
+            )
+            [call] = answer.choices[0].message.tool_calls
+            assert call.function.name == "delay" and json.loads(call.function.arguments)["line"] in LINES
             return (await sdk.models.list()).data
 
 

@@ -7,7 +7,10 @@ import msgspec
 from draftcell import __version__
 from draftcell.errors import UserError
 from draftcell.models.load import check_weights, load_text
+from draftcell.models.names import VLLM
+from draftcell.models.plugin.find import loading
 from draftcell.models.standin.recording import load_recording
+from draftcell.models.vllm.process import check_python, find_python
 from draftcell.net.gate import listening_socket
 from draftcell.server.config import Config, check_config
 from draftcell.server.errands import run_errand
@@ -32,7 +35,7 @@ async def check_start(config: Config, fleet: Fleet) -> None:
 
 
 def _files(model: ModelSettings) -> object:
-    return model.name, model.replies, model.absent
+    return model.name, model.replies, model.absent, model.vllm_python
 
 
 async def check_model(model: ModelSettings) -> None:
@@ -46,6 +49,9 @@ if __name__ == "__main__":
         load_recording(settings.replies) if settings.replies else load_text(settings.name)
         if not settings.absent:
             check_weights(settings.name)
+        if not settings.absent and settings.name.startswith(VLLM):
+            with loading(settings.name):
+                check_python(find_python(settings))
     except UserError as error:
         print(*str(error).split(), file=sys.stderr)
         sys.exit(2)

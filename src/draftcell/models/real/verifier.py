@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from draftcell.models.base import UNVETTED, Job, Part, RequestReader, Verified
 from draftcell.models.memo import Memo, digest
+from draftcell.models.plugin.child import ClosedError
 from draftcell.models.real.choice import Chooser
 from draftcell.models.real.grammars import NoAnswerError
 from draftcell.models.real.markers import ESCAPE
@@ -127,6 +128,8 @@ class RealVerifier(RequestReader):
         work = self._loop.run_in_executor(self._model.thread, self._verify, copies)
 
         def answer(work: asyncio.Future[tuple[Verified, list[Request]]]) -> None:
+            if isinstance(work.exception(), ClosedError):
+                return  # the server is stopping
             verified, costly = work.result()
             self._costly.extend(map(digest, costly))
             done(verified)

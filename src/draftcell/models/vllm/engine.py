@@ -52,6 +52,9 @@ def engine_arguments(start: Start, on_cpu: bool) -> Any:
             raise EngineError(f"model.vllm_args: {message}")
 
     parser = EngineArgs.add_cli_args(Parser(add_help=False))
+    if on_cpu:
+        # Compiling made each start take 160 s in place of 25. Give --no-enforce-eager to have it. See journal/vllm.md.
+        parser.set_defaults(enforce_eager=True)
     usual, given = parser.parse_args([]), parser.parse_args(list(start.arguments))
     for name, advice in REFUSED.items():
         if getattr(given, name) != getattr(usual, name):
