@@ -3,6 +3,7 @@
 import subprocess
 import tomllib
 
+import msgspec
 import pytest
 from simulated import scenario
 
@@ -12,13 +13,16 @@ from draftcell.tomlfile import write_toml
 
 
 @pytest.mark.parametrize(
-    ("model", "code", "said"), [("plugin:announcer", 0, "are exact"), ("plugin:planted:RoundsByBatch", 1, "NOT exact")]
+    ("model", "code", "said"),
+    [("plugin:announcer", 0, "are exact"), ("plugin:planted:SeesItsNeighbours", 1, "NOT exact")],
 )
 def test_it_says_whether_replies_are_exact_above_a_table_that_a_scenario_takes(tmp_path, model, code, said):
-    command = *DRAFTCELL, "measure", model, "--prompt-tokens", "100", "--reply-tokens", "100"
+    command = *DRAFTCELL, "measure", model, "--prompt-tokens", "16", "--reply-tokens", "8", "--seed", "1"
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == code and said in done.stdout.splitlines()[1]
-    (tmp_path / "scenario.toml").write_text(f"{done.stdout}\n[[phones]]\ncount = 3\n")
+    crowd = msgspec.to_builtins(scenario({"count": 3}))
+    crowd.pop("verifier", None)
+    (tmp_path / "scenario.toml").write_bytes(msgspec.toml.encode(crowd) + done.stdout.encode())
     costs = tomllib.loads(done.stdout)["verifier"]
     assert load_scenario(tmp_path / "scenario.toml").verifier.fixed_ms == costs["fixed_ms"] > 0
 

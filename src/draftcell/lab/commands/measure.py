@@ -19,6 +19,7 @@ def measure(
     /,
     *,
     fleet: Path | None = None,
+    seed: int | None = None,
     prompt_tokens: PromptTokens = PROMPT_TOKENS,
     reply_tokens: ReplyTokens = REPLY_TOKENS,
 ) -> None:
@@ -35,6 +36,8 @@ def measure(
         A model's name, vllm:MODEL or plugin:NAME. The default is the fleet file's.
     fleet
         Take the settings under `[model]` from this fleet file.
+    seed
+        Repeat an earlier run's trials.
     prompt_tokens
         The length of the trials' longest prompt.
     reply_tokens
@@ -43,7 +46,7 @@ def measure(
     settings = load_fleet(fleet).model if fleet else ModelSettings()
     settings = replace(settings, name=model or settings.name, absent=False)
     with redirect_stdout(sys.stderr):
-        exact = conforms(settings, None, prompt_tokens, reply_tokens)
+        exact = conforms(settings, seed, prompt_tokens, reply_tokens)
     fingerprint, costs = asyncio.run(_costs(settings))
     print(f"# {' '.join(fingerprint.split())}")
     print("# Its replies are exact." if exact else "# Its replies are NOT exact, so it needs model.exact = false.")
