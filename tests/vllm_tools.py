@@ -32,8 +32,11 @@ def vllm_settings(model, *arguments, **changes):
 
 def own_replies(model, questions, max_tokens):
     """The tokens that vLLM itself gives in fp32, with its own template, tokenizer, scheduler and sampler."""
-    environment = os.environ | USUAL | FORCED | {"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "0"}
-    asked = json.dumps([model, questions, max_tokens])
+    from draftcell.models.real.files import ModelFiles
+
+    (files := ModelFiles(model)).fetch_weights()
+    environment = os.environ | USUAL | FORCED | {"OMP_NUM_THREADS": "1"}
+    asked = json.dumps([str(files.folder), questions, max_tokens])
     done = subprocess.run([PYTHON, "-P", "-c", OWN_REPLIES, asked], env=environment, stdout=subprocess.PIPE, check=True)
     return json.loads(done.stdout.splitlines()[-1])
 
