@@ -40,7 +40,7 @@ async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, 
             Words(),
             "hash",
             max_tokens,
-            Access([api_key] if api_key else [], origins),
+            Access([api_key] if api_key else [], origins, "riders" in options),
             **options,
         )
         async with (

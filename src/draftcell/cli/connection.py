@@ -237,16 +237,27 @@ class Phones:
         Say `remember` if a later run may repeat its requests. Without a token file, that run has another name.
         """
         try:
+            drafter = self._new_drafter(number)
+        except ValueError as error:
+            raise UserError(str(error)) from None
+        return self._client(self._credential(number, staff), drafter, remember and self.tokens is not None)
+
+    def riders_client(self, credential: str | TokenSource) -> Client:
+        """For a rider who calls a station's gateway. It drafts nothing, since that would use the station's cores."""
+        return self._client(credential, None, remember=False)
+
+    def _client(self, credential: str | TokenSource, drafter: Drafter | RankedDrafter | None, remember: bool) -> Client:
+        try:
             return Client(
                 self.stations.servers[self.stations.cell],
-                self._credential(number, staff),
+                credential,
                 cell=self.stations.cell,
                 text=self.text,
-                drafter=self._new_drafter(number),
+                drafter=drafter,
                 tls=self._tls,
                 patience_s=self._options.patience_s,
                 locate=self._locate,
-                remember=remember and self.tokens is not None,
+                remember=remember,
             )
         except ValueError as error:
             raise UserError(str(error)) from None

@@ -17,6 +17,7 @@ from draftcell.errors import UserError
 from draftcell.gateway.access import Access
 from draftcell.gateway.app import Gateway
 from draftcell.gateway.pool import Pool
+from draftcell.gateway.riders import Riders
 from draftcell.models.load import for_many_users
 from draftcell.net.credentials import is_loopback
 from draftcell.net.process import prepare, stop_signal
@@ -41,6 +42,9 @@ def gateway(
     # Gains: a web page can call it; nothing was measured. Off since any page in the user's browser can reach loopback.
     # Name your own app's origin when it is a page. See journal/credentials.md.
     allow_origin: list[str] | None = None,
+    # Gains: apps with only HTTP can ask, each as its own rider. Off since a gateway on a device is for that device's
+    # apps. Turn it on at a station. See journal/station-gateway.md.
+    riders: bool = False,
     model_alias: list[str] | None = None,
     cert: Path | None = None,
     key: Path | None = None,
@@ -64,13 +68,15 @@ def gateway(
     Parameters
     ----------
     host
-        The address to listen on. Any but loopback needs an API key, and a certificate or --plaintext.
+        The address to listen on. Any but loopback needs an API key or --riders, and a certificate or --plaintext.
     port
         The port to listen on; 0 takes a free one.
     api_key
         A key that callers must present; may be repeated. Callers with different keys share no cached text.
     allow_origin
         Let web pages of this origin call it, such as https://app.example; may be repeated.
+    riders
+        Take a rider's own phone token as her API key, and ask under her name.
     model_alias
         Another name by which requests may ask for the cell's model, or * for any; may be repeated.
     cert
@@ -99,11 +105,11 @@ def gateway(
     source = Phones(options, station or [])
     api_key = list(filter(None, api_key or []))
     staff_phones = source.hire(staff_phones, staff_token_file)
-    access = Access(api_key, list(map(_origin, allow_origin or [])))
+    access = Access(api_key, list(map(_origin, allow_origin or [])), riders)
     tls = server_context(TlsSettings(cert=str(cert), key=str(key) if key else None)) if cert else None
     if not is_loopback(host):
-        if not api_key:
-            raise UserError(f"--host {host}: must be a loopback address, unless --api-key is set")
+        if not (api_key or riders):
+            raise UserError(f"--host {host}: must be a loopback address, unless --api-key or --riders is set")
         if not (tls or plaintext):
             raise UserError(f"--host {host}: keys and prompts would travel unencrypted; give --cert, or --plaintext")
     most = len(source.tokens) if source.tokens else MAX_ADMITTED
@@ -129,7 +135,8 @@ def gateway(
             access,
             stations=source.stations,
             context_tokens=model.context_tokens,
-            one_rider=source.tokens is not None and len(source.tokens) == 1,
+            one_rider=source.tokens is not None and len(source.tokens) == 1 and not riders,
+            riders=partial(Riders, source.riders_client, options.patience_s) if riders else None,
             aliases=model_alias or (),
             staff=Pool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
             if staff_phones

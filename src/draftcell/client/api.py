@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import NamedTuple, Self, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -57,6 +57,13 @@ class Update(Struct):
     draft: list[int]  # the phone's whole guess at what follows them
 
 
+class Saved(NamedTuple):
+    """Where a reply is saved."""
+
+    session: bytes
+    cell: int  # that admitted it
+
+
 class Reply(Listener):
     """A reply under way. It advances whether or not anyone is reading, and has one reader."""
 
@@ -65,7 +72,7 @@ class Reply(Listener):
         clock: Clock,
         phone: Phone,
         text: Text | None,
-        request: Request,
+        request: Request | Saved,
         patience_s: float,
         seat_within_s: float,
         new: bool = False,
@@ -84,13 +91,23 @@ class Reply(Listener):
         self._read = 0
         self._settled: ReplyText | None = None  # it holds text back, which the next loop must get
         self._drafts_wanted = False
-        self._session = phone.ask(request, self, new, wording)
+        if isinstance(request, Saved):
+            self._session = phone.resume(*request, self)
+        else:
+            self._session = phone.ask(request, self, new, wording)
         self._patience = Patience(clock, patience_s, self._give_up, self._session.uploading)
 
     @property
     def tokens(self) -> list[int]:
         """All that is final so far."""
         return list(self._session.shown)
+
+    @property
+    def saved(self) -> Saved:
+        """For `Client.resume`. Await `admission` first."""
+        if self._session.id is None:
+            raise RuntimeError("a reply is saved only once it has been admitted")
+        return Saved(self._session.id, self._session.saved_in)
 
     @property
     def finish(self) -> Finish:
@@ -118,7 +135,7 @@ class Reply(Listener):
 
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
-        while self._session.id is None and not self._session.finish:
+        while not self._session.admitted and not self._session.finish:
             await self._raise_if_failed()
             await self._wait()
 
@@ -138,23 +155,27 @@ class Reply(Listener):
             else:
                 await self._wait()
 
-    async def text(self, model: Text | None = None) -> AsyncIterator[str]:
+    async def text(self, model: Text | None = None, *, by_token: bool = False) -> AsyncIterator[str]:
         """The final text as it grows: whole characters, and no part of a stop string.
 
-        A caller that asked with a `wording` of its own gives that `model`.
+        A caller that asked with a `wording` of its own gives that `model`. The pieces are as large as they can be,
+        or else come `by_token`, and are then the same whenever the reply is read.
         """
         if (model := model or self._text) is None:
             raise RuntimeError("text needs the model's tokenizer: pass text=load_text(MODEL) to the client")
         settled = self._settled = self._settled or ReplyText(model, self._session.request.stop)
         async for update in self.updates(drafts=False):
-            if piece := settled.feed(update.final):
-                yield piece
+            for tokens in [[token] for token in update.final] if by_token else [update.final]:
+                if piece := settled.feed(tokens):
+                    yield piece
         if piece := settled.flush():
             yield piece
 
-    async def pieces(self, reader: CallReader, model: Text | None = None) -> AsyncIterator[Delta]:
+    async def pieces(
+        self, reader: CallReader, model: Text | None = None, by_token: bool = False
+    ) -> AsyncIterator[Delta]:
         """A chat's thinking, text and calls as they grow. It gives up the seat at one of the reader's stop strings."""
-        async for text in self.text(model):
+        async for text in self.text(model, by_token=by_token):
             for piece in reader.feed(text):
                 yield piece
             if reader.stopped:
@@ -360,6 +381,13 @@ class Client:
         self._phone.use_text(self._text)
         how = self._patience_s, seat_within_s, new, wording or own, None if wording else self._learn
         self._reply = Reply(self._clock, self._phone, self._text, request, *how)
+        return self._reply
+
+    def resume(self, saved: Saved) -> Reply:
+        """Read one of this rider's replies from its start, and go on with it. It fails rather than begin anew."""
+        self._check_open()
+        self._phone.use_text(self._text)
+        self._reply = Reply(self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf)
         return self._reply
 
     async def _learn(self, other: OtherModelError) -> bool:

@@ -9,7 +9,7 @@ from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Line, Links
-from draftcell.client.places import Places, Storage
+from draftcell.client.places import Place, Places, Storage
 from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, checked_request
 from draftcell.client.tree import Tree
@@ -18,6 +18,7 @@ from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text
 from draftcell.ports import Clock, Network
+from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import (
     VERSION,
     Ack,
@@ -37,6 +38,7 @@ TOKEN_DENIED = "the token"  # how a denial starts when another token may cure it
 BY_DATE = "the token has expired", "the token's exp", "the token's iat"  # and when it rests on the server's clock
 LEAVE = encode(Leave())
 BLANK = Request("Hello", 0, 1)
+UNKNOWN = Request("", 0, MAX_REPLY_TOKENS)  # stands for the request of a session that is only resumed
 LEAVE_AFTER_S = 0.2  # a phone that asks again sooner keeps its seat, and saves a message
 
 
@@ -100,6 +102,7 @@ class Phone:
             if isinstance(drafter, RankedDrafter)
             else partial(Chain, clock, drafter, Pace())
         )
+        self._no_drafting = partial(Chain, clock, NoDrafter(), Pace())
         self._ticket = 0
         self._latest: Session | None = None
         self._places = Places(clock, storage)
@@ -135,14 +138,27 @@ class Phone:
                     drafter.begin(BLANK, (), lambda token: None)
 
     def ask(self, request: Request, listener: Listener, new: bool = False, wording: Wording | None = None) -> Session:
-        if self.session is not None:
-            raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
+        self._check_free()
         place = self._places.of(request := checked_request(request), new)
-        self.denial = None
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), self._places, place
         fits = self._drafter.tokenizer == self._tokenizer
-        drafting = self._drafting if fits else partial(Chain, self._clock, NoDrafter(), Pace())
-        session = Session(self._clock, self.links, drafting, *asking, request, listener, wording)
+        drafting = self._drafting if fits else self._no_drafting
+        return self._begin(Session(self._clock, self.links, drafting, *asking, request, listener, wording))
+
+    def resume(self, session: bytes, cell: int, listener: Listener) -> Session:
+        """Read a session that the cell of that number admitted, from its start. With no prompt, nothing is drafted."""
+        self._check_free()
+        place = Place(session=session, cell=cell, served_on=self._clock.date())
+        asking = self.quoter, self.cell, self._next_ticket, self._voucher(False), self._places, place
+        resumed = Session(self._clock, self.links, self._no_drafting, *asking, UNKNOWN, listener, known_id=session)
+        return self._begin(resumed)
+
+    def _check_free(self) -> None:
+        if self.session is not None:
+            raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
+
+    def _begin(self, session: Session) -> Session:
+        self.denial = None
         self._latest = session
         try:
             self.links.need(True)

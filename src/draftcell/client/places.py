@@ -92,7 +92,9 @@ class Places:
             place.shown = True
 
     def store(self, place: Place) -> None:
-        """One that has no text is taken off the disk."""
+        """One that has no text is taken off the disk. One that has no key is no request's."""
+        if not place.key:
+            return
         self.forget(place.erasures)
         if place.session is None or not place.length:
             self._change({place.key: None})

@@ -103,10 +103,14 @@ class Session:
         request: Request,
         to: Listener,
         wording: Wording | None = None,
+        known_id: bytes | None = None,
     ) -> None:
+        """With a `known_id` it only resumes that session, and never asks."""
         self.ticket = next_ticket()
         self.request = request
-        self.id: bytes | None = None  # known once admitted
+        self.id = known_id  # otherwise known once admitted
+        self.admitted = False
+        self._quotable = known_id is None and request.key is None  # or the cell's blocks may not be the request's
         self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
         self.marks: tuple[Mark, ...] = ()  # of its user, if it has one, when it was admitted
         self.cached = 0  # tokens of the prompt, if the request has a circle
@@ -138,6 +142,11 @@ class Session:
         voucher.go_on_from(place.terms)
         if self._resumed is not None and not place.shown and clock.date() > place.served_on + LONGEST_RETENTION_S:
             place.session = None
+
+    @property
+    def saved_in(self) -> int:
+        """The cell that last admitted it."""
+        return self._place.cell
 
     @property
     def withheld(self) -> bool:
@@ -344,14 +353,16 @@ class Session:
             self._answer_by = None
             self._cancel_retry()
             self.draft.unsend()
-        if self.id is None:
+        if not self.admitted:
+            self.admitted = True
             self.id = self._place.session = admit.session
             if isinstance(admit, NamingAdmit):
                 self.erasures, self.cached = admit.erasures, admit.cached
                 self.marks = () if self.request.user is None else ((self.request.user, admit.mark),)
             self._place.erasures = self.erasures
-            now = self._clock.time()
-            self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, now, self.marks)
+            if self._quotable:
+                now = self._clock.time()
+                self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, now, self.marks)
             self._listener.admitted()
         if moved and self._place.length:
             self._places.store(self._place)

@@ -11,6 +11,7 @@ from draftcell.gateway.bodies import Body
 from draftcell.gateway.errors import ApiError
 from draftcell.gateway.events import event
 from draftcell.gateway.messages import is_json
+from draftcell.gateway.responses.bookmark import Bookmark
 from draftcell.models.replies import Delta
 from draftcell.models.thinking import ThoughtCounter
 from draftcell.models.written import WrittenChat
@@ -24,21 +25,27 @@ Json = dict[str, object]
 class Reading:
     """One reply, as its thinking, its text and its calls."""
 
-    def __init__(self, reply: Reply, chat: WrittenChat) -> None:
+    def __init__(self, reply: Reply, chat: WrittenChat, repeatable: bool = False) -> None:
+        """One that is `repeatable` has the same pieces and ids each time that its session is read."""
         self.reply = reply
         self.reader = chat.reader()
         self._chat = chat
         self._thought = ThoughtCounter(chat.text, chat.thinking)
-        self._id = secrets.token_hex(12)
+        self._repeatable = repeatable
+        self._id = reply.saved.session.hex() if repeatable else secrets.token_hex(12)
 
     def pieces(self) -> AsyncIterator[Delta]:
-        return self.reply.pieces(self.reader, self._chat.text)
+        return self.reply.pieces(self.reader, self._chat.text, by_token=self._repeatable)
 
     def reasoning_tokens(self) -> int:
         return self._thought.count(self.reply.tokens)
 
     def call_id(self, number: int) -> str:
         return f"call_{self._id}{number}"
+
+    def item_id(self, number: int) -> str:
+        """An id recalls its text, so none may give another away. But a rider's are of use only to her."""
+        return f"{self._id}{number}" if self._repeatable else secrets.token_hex(12)
 
     def finish_reason(self) -> str:
         if self.reader.stopped:
@@ -66,6 +73,7 @@ class Source:
     model: str
     prompt_tokens: int
     began: Callable[[], object]  # called at its first text
+    bookmark: Bookmark | None = None  # for a rider, who may ask for its events again
 
 
 class Answer(ABC):
@@ -74,7 +82,7 @@ class Answer(ABC):
     def __init__(self, source: Source) -> None:
         self._source = source
         self._began = False
-        self._created = int(time.time())
+        self._created = source.bookmark.created if source.bookmark else int(time.time())
 
     @abstractmethod
     async def whole(self) -> Json: ...

@@ -13,25 +13,30 @@ from http import HTTPStatus
 from typing import NamedTuple
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import Client, ClientError, OtherModelError, Reply, RequestError, UnavailableError
+from draftcell.client import Client, ClientError, DeniedError, OtherModelError, Reply, RequestError, UnavailableError
+from draftcell.client.phone import TOKEN_DENIED
 from draftcell.errors import UserError
+from draftcell.gateway import idempotency
 from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Reading, Source
 from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, Choice, CompletionBody, Limits, Move, Shared
 from draftcell.gateway.completions import Completion
-from draftcell.gateway.errors import ApiError, bad_field, from_client, from_objection
+from draftcell.gateway.errors import ApiError, bad_field, bad_key, from_client, from_objection
 from draftcell.gateway.events import stream
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
 from draftcell.gateway.metrics import OK, Call, Metrics
 from draftcell.gateway.pool import PROBE_S, SEAT_WITHIN_S, Pool
-from draftcell.gateway.responses.answer import Response
+from draftcell.gateway.responses.answer import Response, echo_of
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
+from draftcell.gateway.responses.bookmark import Bookmark
+from draftcell.gateway.responses.continuing import Continuation
 from draftcell.gateway.responses.memory import Conversation, Memory, SealedError
+from draftcell.gateway.riders import Rider, Riders
 from draftcell.gateway.stations import NO_MODEL, Model, Stations
 from draftcell.models.names import VLLM
 from draftcell.models.notices import Notice
@@ -51,12 +56,15 @@ TEXT_TOKENS = 1024
 SHORT_TOKENS = 256  # for a plain prompt, and for a chat with a model such as the stand-in, which may never end
 NO_STAFF = "service_tier cannot be priority, since this gateway has neither --staff-phones nor --staff-token-file"
 
+RESPONSES = "/v1/responses"
+
 Kind = type[ChatBody | CompletionBody | ResponseBody]
 ROUTES: dict[str, Kind] = {
     "/v1/chat/completions": ChatBody,
     "/v1/completions": CompletionBody,
-    "/v1/responses": ResponseBody,
+    RESPONSES: ResponseBody,
 }
+RIDER = web.RequestKey("rider", Rider)  # of a request that came with her own token
 
 
 class Asked(NamedTuple):
@@ -86,8 +94,12 @@ class Gateway:
         aliases: Collection[str] = (),
         staff: Pool | None = None,
         one_rider: bool = False,
+        riders: Callable[[Memory], Riders] | None = None,
     ) -> None:
-        """The phones of `staff` take the requests for the priority tier. Those of `one_rider` have her own token."""
+        """The phones of `staff` take the requests for the priority tier. Those of `one_rider` have her own token.
+
+        `riders` makes the phones of callers who bring their own tokens, if `access` takes those.
+        """
         self._one_rider = one_rider
         self._pool = pool
         self._tiers = {"default": pool} | ({"priority": staff} if staff else {})
@@ -99,6 +111,7 @@ class Gateway:
         self._stations = stations
         self._readers = ThreadPoolExecutor(1, "short bodies"), ThreadPoolExecutor(1, "long bodies")
         self._memory = Memory()
+        self._riders = riders(self._memory) if riders else None
         self._metrics = Metrics(pool, ROUTES)
         self._draining = False
         self._looking: asyncio.Task[None] | None = None
@@ -128,13 +141,16 @@ class Gateway:
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
-        forgetting = asyncio.create_task(self._memory.keep_forgetting(self._holding_text))
+        chores = [asyncio.create_task(self._memory.keep_forgetting(self._holding_text))]
+        if self._riders is not None:
+            chores.append(asyncio.create_task(self._riders.keep_sweeping()))
         try:
             async with listen(callers(runner, self._access.allows), host, port, tls) as bound:
                 yield bound
         finally:
-            forgetting.cancel()
-            for pool in self._tiers.values():
+            for chore in chores:
+                chore.cancel()
+            for pool in self._pools():
                 pool.close()
             await runner.cleanup()
 
@@ -147,10 +163,25 @@ class Gateway:
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
-            self._access.check(request)
-            return web.Response(status=HTTPStatus.NO_CONTENT) if is_preflight(request) else await handler(request)
+            response = await self._if_allowed(request, handler)
         except (ApiError, ClientError, web.HTTPClientError) as error:
-            return _api_error(request, error).response()
+            response = _api_error(request, error).response()
+        known = RIDER in request or self._access.has_key(request.headers.get(hdrs.AUTHORIZATION, ""))
+        if self._riders is not None and not known:
+            response.force_close()  # or a stranger who shows any token could keep a connection
+        return response
+
+    async def _if_allowed(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        token = self._access.check(request)
+        if is_preflight(request):
+            return web.Response(status=HTTPStatus.NO_CONTENT)
+        if token is None or self._riders is None:
+            return await handler(request)
+        async with self._riders.signed_in(token) as request[RIDER]:
+            return await handler(request)
+
+    def _pools(self) -> list[Pool]:
+        return [*self._tiers.values(), *(self._riders.pools() if self._riders else ())]
 
     def _check_open(self) -> None:
         if self._draining:
@@ -170,18 +201,45 @@ class Gateway:
         return self._stations is not None and self._stations.unreadable == self._stations.cell
 
     def _holding_text(self) -> list[Client]:
-        return [client for pool in self._tiers.values() for client in pool.holding_text()]
+        return [client for pool in self._pools() for client in pool.holding_text()]
 
     async def _list_shared(self, http: web.Request) -> web.Response:
         return web.json_response(msgspec.to_builtins(await self._pool.run("", _shared)))
 
     def _conversation(self, http: web.Request) -> Conversation:
-        return Conversation(self._memory, self._access.circle(http, ""))
+        return Conversation(self._memory, self._circle(http, ""))
 
-    async def _retrieve(self, http: web.Request) -> web.Response:
+    def _circle(self, http: web.Request, salt: str) -> bytes:
+        return self._access.circle(http, salt, http[RIDER].name if RIDER in http else "")
+
+    async def _retrieve(self, http: web.Request) -> web.StreamResponse:
         if http.query.get("stream", "false") != "false":
-            raise bad_field("stream", "stream is not supported for a stored response; leave it out")
+            if (rider := http.get(RIDER)) is None:
+                raise bad_field("stream", "stream is supported for a stored response only with a rider's token")
+            return await self._counted(http, RESPONSES, partial(self._continue, http, rider))
         return web.json_response(body=await self._conversation(http).retrieve(http.match_info["id"]))
+
+    async def _continue(self, http: web.Request, rider: Rider, call: Call) -> web.StreamResponse:
+        continuation = Continuation.asked_by(http)
+        if (model := continuation.model_among(self._known_models())) is None:
+            await self._look_at_model()
+            model = continuation.model_among(self._known_models())
+
+        async def go_on(client: Client) -> web.StreamResponse:
+            if model is None:
+                raise UnavailableError("this station does not give the model that began that response")
+            self._fit(client, model)
+            try:
+                response = await continuation.resume(client, model, self._conversation(http), call)
+                return await _send(http, response, call, streamed=True)
+            finally:
+                client.leave()
+
+        with rider.reading(continuation.bookmark.session, http):
+            return await rider.pool.run("", go_on)
+
+    def _known_models(self) -> list[Model]:
+        return [self._model, *(self._stations.known.values() if self._stations else ())]
 
     async def _delete(self, http: web.Request) -> web.Response:
         self._conversation(http).delete(http.match_info["id"])
@@ -253,16 +311,25 @@ class Gateway:
             raise bad_field("cell", f"cell {asked} has a model that this gateway cannot read; start a gateway there")
         if cell != stations.cell:
             stations.cell = cell
-            for pool in self._tiers.values():
+            for pool in self._pools():
                 pool.move(stations.servers[cell], cell)
         return await self._station(stations, http)
 
     async def _complete(self, kind: Kind, http: web.Request) -> web.StreamResponse:
-        answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, http.path)
+        async def answer(call: Call) -> web.StreamResponse:
+            return await self._for_the_cells_model(partial(self._answer, http, kind, await http.read(), call))
+
+        return await self._counted(http, http.path, answer)
+
+    async def _counted(
+        self, http: web.Request, route: str, answer: Callable[[Call], Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        """A request that takes a phone is in the metrics, and a drain waits for it."""
+        answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, route)
         self._under_way.add(answered)
         try:
             self._check_open()
-            return await self._for_the_cells_model(partial(self._answer, http, kind, await http.read(), call))
+            return await answer(call)
         except (ApiError, ClientError, web.HTTPClientError) as cause:
             error = _api_error(http, cause)
             call.outcome = error.code
@@ -281,7 +348,7 @@ class Gateway:
         """Only the cell knows which model it gives now. So a caller may also name one that it gave before."""
         if (stations := self._stations) is None:
             return await answer([self._model])
-        models = [stations.model, *stations.known.values()]
+        models = self._known_models()
         for _ in range(WRITINGS):
             try:
                 return await answer(models)
@@ -305,8 +372,12 @@ class Gateway:
         while not isinstance(asked, Asked):
             asked = await loop.run_in_executor(reader, read, await asked())
         await asked.conversation.confirm(asked.conversation.phones)
-        pool, request = self._tiers[asked.body.tier], asked.choices[0].request
-        return await pool.run(request.text, partial(self._ask, http, asked, call), request.secret)
+        request, ask = asked.choices[0].request, partial(self._ask, http, asked, call)
+        if RIDER not in http:
+            return await self._tiers[asked.body.tier].run(request.text, ask, request.secret)
+        rider = http[RIDER]
+        with rider.reading(request.key, http):
+            return await rider.pool.run("", ask)
 
     def _read(
         self, http: web.Request, kind: Kind, data: bytes, models: list[Model], shared: Shared | None
@@ -317,18 +388,23 @@ class Gateway:
         try:
             body = kind.parse(data)
             _, text, most, _ = model = self._named(body.model, models)
-            if body.tier not in self._tiers:
+            if body.tier not in self._tiers and RIDER not in http:  # whose own token says whether she is of the staff
                 raise bad_field("service_tier", NO_STAFF)
             if shared is None and (body.prefix or body.notice):
-                return partial(self._tiers[body.tier].run, "", partial(_shared, with_notice=body.notice))
+                return partial(
+                    self._tiers.get(body.tier, self._pool).run, "", partial(_shared, with_notice=body.notice)
+                )
             if isinstance(body, ResponseBody):
                 history, conversation.stored = body.history(conversation), bool(body.store)
-                shape = partial(Response, body, history, conversation)
+                shape = partial(Response, echo_of(body), history, conversation)
                 body, names = body.chat(history), CHAT_NAMES
             body.begin_with(shared or Shared())
+            key = idempotency.key_of(http, data) if RIDER in http else None
+            if key is not None and body.draws_seed():
+                body.seed = idempotency.seed_of(key)
             # A session's id covers this secret, so no request finds the reply that another model gave to it.
-            secret = self._access.circle(http, repr((body.cache_salt, model.wording)))
-            user = self._user(body, conversation)
+            secret = self._circle(http, repr((body.cache_salt, model.wording)))
+            user = None if self._one_rider or RIDER in http else _user(body, conversation)
             circle = partial(Circle, secret, user=user, mark=user and conversation.marks.get(user))
             choices = [
                 each._replace(request=replace(each.request, circle=circle(each.common_chars)))
@@ -343,16 +419,9 @@ class Gateway:
             return partial(_unseal, conversation, shared)
         if most is not None and max(counts) >= most:
             raise from_objection(f"{TOO_LONG} {max(counts)} tokens, and prompt and reply must fit in {most}")
+        if key is not None:
+            choices = idempotency.keyed(choices, key)
         return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0])
-
-    def _user(self, body: Body, conversation: Conversation) -> bytes | None:
-        """Whose erasure takes the request too. One that names nobody is for the user of the responses that it names."""
-        if self._one_rider:
-            return None
-        for name in body.user, body.safety_identifier:
-            if name != "":
-                return owner(str(name))
-        return min(conversation.marks, default=None)
 
     def _limits(self, kind: Kind, model: Model) -> Limits:
         if self._max_tokens is not None:
@@ -366,20 +435,11 @@ class Gateway:
         if body.notice:
             await client.notice(text=True)  # so that this phone need not upload it
 
-        def failure(cause: ClientError) -> bytes:
-            call.outcome = (error := from_client(cause)).code
-            return answer.failure(error)
-
-        async def events() -> AsyncIterator[bytes]:
-            async for data in answer.events():
-                yield data
-            call.outcome = OK
-
         async def later() -> AsyncIterator[Reading]:
             """A phone has one seat, so the choices run in turn. Part of the answer is made, so they wait for room."""
             for choice in others:
                 call.replies.append(await self._admitted(asked, choice.request, client, math.inf))
-                yield Reading(call.replies[-1], choice.chat)
+                yield Reading(call.replies[-1], choice.chat, repeatable=RIDER in http)
 
         # The status is held back until here, so that a refusal is one that the caller's library retries.
         try:
@@ -393,14 +453,13 @@ class Gateway:
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
             await conversation.admitted(client, reply)
-            answer = shape(Source(Reading(reply, first.chat), later(), body, model.name, prompt_tokens, call.began))
-            try:
-                if body.stream:
-                    return await stream(http, events(), failure)
-                response, call.outcome = web.json_response(await answer.whole()), OK
-                return response
-            finally:
-                answer.keep()
+            reading = Reading(reply, first.chat, repeatable=RIDER in http)
+            source = Source(reading, later(), body, model.name, prompt_tokens, call.began)
+            if RIDER not in http:
+                return await _send(http, shape(source), call, body.stream)
+            source.bookmark = Bookmark.of(reply.saved, first.chat, model.wording, prompt_tokens, body)
+            with http[RIDER].reading(reply.saved.session, http):
+                return await _send(http, shape(source), call, body.stream)
         finally:
             call.replies[-1].cancel()
 
@@ -433,6 +492,33 @@ class Gateway:
                     return reply
 
 
+def _user(body: Body, conversation: Conversation) -> bytes | None:
+    """Whose erasure takes the request too. One that names nobody is for the user of the responses that it names."""
+    for name in body.user, body.safety_identifier:
+        if name != "":
+            return owner(str(name))
+    return min(conversation.marks, default=None)
+
+
+async def _send(http: web.Request, answer: Answer, call: Call, streamed: bool) -> web.StreamResponse:
+    def failure(cause: ClientError) -> bytes:
+        call.outcome = (error := _api_error(http, cause)).code
+        return answer.failure(error)
+
+    async def events() -> AsyncIterator[bytes]:
+        async for data in answer.events():
+            yield data
+        call.outcome = OK
+
+    try:
+        if streamed:
+            return await stream(http, events(), failure)
+        response, call.outcome = web.json_response(await answer.whole()), OK
+        return response
+    finally:
+        answer.keep()
+
+
 async def _unseal(conversation: Conversation, shared: Shared | None) -> Shared | None:
     await conversation.confirm(conversation.phones)
     return shared
@@ -446,4 +532,6 @@ async def _shared(client: Client, with_notice: bool = True) -> Shared:
 def _api_error(http: web.Request, error: ApiError | ClientError | web.HTTPClientError) -> ApiError:
     if isinstance(error, web.HTTPClientError):
         return ApiError(error.status, "bad_request", f"{http.path}: {error.text}")
+    if isinstance(error, DeniedError) and RIDER in http and str(error).startswith(TOKEN_DENIED):
+        return bad_key(str(error))
     return error if isinstance(error, ApiError) else from_client(error)

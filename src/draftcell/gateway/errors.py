@@ -47,6 +47,10 @@ def bad_field(name: str | None, message: str) -> ApiError:
     return ApiError(HTTPStatus.BAD_REQUEST, "bad_request", message, param=name)
 
 
+def bad_key(why: str) -> ApiError:
+    return ApiError(HTTPStatus.UNAUTHORIZED, "invalid_api_key", why)
+
+
 def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
     """Why the limits or the model will never take a request, whose grammar was made from `grammar_field`."""
     reason = re.sub(r"^grammar\b", grammar_field, reason)

@@ -1,7 +1,6 @@
 """The shapes of a response. A whole one is what the last event of its stream would hold."""
 
 from collections.abc import AsyncIterator, Iterator
-from itertools import count
 from secrets import token_hex
 
 import msgspec
@@ -10,6 +9,7 @@ from draftcell.gateway.answers import Answer, Json, Source
 from draftcell.gateway.errors import ApiError
 from draftcell.gateway.events import event
 from draftcell.gateway.responses.body import ResponseBody
+from draftcell.gateway.responses.bookmark import PREFIX
 from draftcell.gateway.responses.items import Turn
 from draftcell.gateway.responses.memory import Conversation
 from draftcell.models.replies import Delta
@@ -22,24 +22,32 @@ ECHOED = (
 Step = tuple[str, Json]  # an event's type after "response.", and its fields
 
 
+def echo_of(body: ResponseBody) -> Json:
+    """What a response repeats of its request."""
+    echo: Json = msgspec.to_builtins({name: getattr(body, name) for name in ECHOED})
+    return echo | {"tools": msgspec.to_builtins(body.tools or ()), "service_tier": body.tier}
+
+
 class Response(Answer):
     """Its output is any reasoning, a message, then an item for each call. Only the last item is ever open."""
 
-    def __init__(self, body: ResponseBody, history: list[Turn], conversation: Conversation, source: Source) -> None:
+    def __init__(
+        self, echo: Json, history: list[Turn], conversation: Conversation, source: Source, starting_after: int = -1
+    ) -> None:
         super().__init__(source)
         self._reading = source.first
+        self._echo = echo
         self._history = history
-        self._conversation = conversation if body.store else None
+        self._conversation = conversation if conversation.stored else None
+        self._starting_after = starting_after
         self._output: list[Json] = []
         self._open: list[Delta] = []
-        self._numbers = count()
-        self._head: Json = msgspec.to_builtins({name: getattr(body, name) for name in ECHOED}) | {
-            "id": f"resp_{token_hex(12)}",
+        self._number = -1  # of the last event
+        self._head: Json = echo | {
+            "id": source.bookmark.id if source.bookmark else f"{PREFIX}{token_hex(12)}",
             "object": "response",
             "created_at": self._created,
             "model": source.model,
-            "tools": msgspec.to_builtins(body.tools or ()),
-            "service_tier": body.tier,
             "status": "in_progress",
             "error": None,
             "incomplete_details": None,
@@ -53,18 +61,35 @@ class Response(Answer):
 
     async def events(self) -> AsyncIterator[bytes]:
         async for kind, fields in self._steps():
-            yield self._event(f"response.{kind}", fields)
+            self._number += 1
+            if self._number > self._starting_after:
+                yield self._event(f"response.{kind}", fields)
 
     def failure(self, error: ApiError) -> bytes:
         """The `openai` SDK raises only for an event that has `error`, and its types have the same fields flat."""
         self._head |= {"status": "failed", "error": {"code": "server_error", "message": str(error)}}
         self.keep()
-        said = self._event("error", {**error.body["error"], **error.body})
-        return said + self._event("response.failed", {"response": self._head})
+        said = self._last_word("error", {**error.body["error"], **error.body})
+        return said + self._last_word("response.failed", {"response": self._head})
+
+    def _last_word(self, kind: str, fields: Json) -> bytes:
+        """A rider goes on after the last number that she saw, so a failure takes none from the events to come."""
+        if self._source.bookmark is None:
+            self._number += 1
+        self._number = max(self._number, self._starting_after)
+        return self._event(kind, fields)
 
     def keep(self) -> None:
-        """A call that was broken off is left out, since no prompt could show it."""
+        """A call that was broken off is left out, since no prompt could show it.
+
+        Of a rider's response that broke off, only the opening is kept. Another gateway may finish it, and a later turn
+        here would then go on from a part of it.
+        """
         if self._conversation is None:
+            return
+        if self._source.bookmark is not None and self._head["status"] in ("in_progress", "failed"):
+            self._conversation.keep_opening(self._source.bookmark.id, self._echo, self._history)
+            self._conversation = None
             return
         items = self._output[:-1] if self._open else self._output
         if self._open and self._open[0].call is None:
@@ -75,7 +100,7 @@ class Response(Answer):
         self._conversation = None
 
     def _event(self, kind: str, fields: Json) -> bytes:
-        data = fields | {"type": kind, "sequence_number": next(self._numbers)}
+        data = fields | {"type": kind, "sequence_number": self._number}
         return self._delta_event(data, kind) if "delta" in data else event(data, kind)
 
     async def _steps(self) -> AsyncIterator[Step]:
@@ -104,7 +129,7 @@ class Response(Answer):
             yield "function_call_arguments.delta", self._within(delta=piece.text)
 
     def _new_item(self, piece: Delta) -> Json:
-        own = token_hex(12)  # an id recalls its text, so none may give another away
+        own = self._reading.item_id(len(self._output))
         if piece.reasoning:
             return {"id": f"rs_{own}", "type": "reasoning", "summary": [], "content": []}
         if piece.call is None:

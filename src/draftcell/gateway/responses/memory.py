@@ -44,10 +44,17 @@ class Origin(NamedTuple):
     marks: tuple[Mark, ...]  # of its user, if it had one
 
 
-# An id names the turns that it stands for, and perhaps a response too.
-TURNS, RESPONSE = "t", "r"
+# An id names the turns that it stands for, and perhaps a response too. Or it names one that broke off, and may go on.
+TURNS, RESPONSE, OPENING = "t", "r", "o"
 
 _turns = msgspec.json.Decoder(list[Turn])
+
+
+class Opening(msgspec.Struct):
+    """What a response began from."""
+
+    echo: dict[str, object]
+    history: list[Turn]
 
 
 class SealedError(Exception):
@@ -74,6 +81,8 @@ class Memory:
         self._bytes = 0
 
     def keep(self, key: str, entry: Entry) -> None:
+        if key in self.entries:  # a rider's ids follow from her session, which she may read twice
+            self._forget(key)
         self.entries[key] = entry
         self._bytes += len(entry.data) + ENTRY_BYTES
         while self._bytes > MOST_BYTES:
@@ -86,6 +95,14 @@ class Memory:
         for each in self.entries.keys() & {key, *entry.owned}:
             self._forget(each)
         return True
+
+    def phones(self) -> set[Client]:
+        return {origin.phone for entry in self.entries.values() for origin in entry.origins}
+
+    def forget_phone(self, phone: Client) -> None:
+        for key, entry in list(self.entries.items()):
+            if any(origin.phone is phone for origin in entry.origins):
+                self._forget(key)
 
     async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
         """The phones forget too, as they ask. While the cell is out of reach, its last answer counts.
@@ -139,18 +156,31 @@ class Conversation:
 
     async def retrieve(self, key: str) -> bytes:
         """A stored response, as JSON."""
-        try:
-            data = self._unsealed(RESPONSE, key, IN_PATH)
-        except SealedError:
-            await self.confirm(self.phones)
-            data = self._unsealed(RESPONSE, key, IN_PATH)
-        await self.confirm(self.phones)
-        return data
+        return await self._confirmed(RESPONSE, key)
+
+    async def opening(self, key: str) -> Opening | None:
+        """Of a response that broke off here, if it is still held."""
+        if self._caller + OPENING + key not in self._memory.entries:
+            return None
+        return msgspec.json.decode(await self._confirmed(OPENING, key), type=Opening)
+
+    def keep_opening(self, key: str, echo: dict[str, object], history: list[Turn]) -> None:
+        self._seal(self._caller + OPENING + key, Opening(echo, history))
 
     def delete(self, key: str) -> None:
         """A stored response and its items. Later responses keep their own copies of its text."""
-        if not self._memory.delete(self._caller + RESPONSE + key):
+        deleted = [self._memory.delete(self._caller + kind + key) for kind in (RESPONSE, OPENING)]
+        if not any(deleted):
             raise _not_held(key, IN_PATH)
+
+    async def _confirmed(self, kind: str, key: str) -> bytes:
+        try:
+            data = self._unsealed(kind, key, IN_PATH)
+        except SealedError:
+            await self.confirm(self.phones)
+            data = self._unsealed(kind, key, IN_PATH)
+        await self.confirm(self.phones)
+        return data
 
     def _unsealed(self, kind: str, key: str, field: str) -> bytes:
         if (entry := self._memory.entries.get(self._caller + kind + key)) is None:

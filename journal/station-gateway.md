@@ -1,0 +1,44 @@
+# A gateway at the station
+
+## The problem
+
+The gateway was a Python server for the device, with its own phones. An iPhone or Android app cannot run it, and a rider's token got 401 there. A stream that lost its connection was lost, though the cell still had its text.
+
+## Who checks a token
+
+| Option | Verdict |
+| --- | --- |
+| The gateway checks signatures itself | It would need the fleet's secrets, the provider's keys, each edition and the revoked names, and could be out of date on any of them |
+| One phone for each token, so that the cell checks it | A renewed token would lose the rider's stored responses, which only their phone can unseal |
+| **A phone for each name, and a short link to check each new token** | Kept |
+
+The check has a link of its own, since a forged token may carry the name of a rider who is being served. It costs a handshake, and is trusted for 10 s. At most 64 run at once, so a flood of bad tokens delays sign-ins and does not reach the cell as a flood.
+
+## Continuing a response
+
+`GET /v1/responses/ID?stream=true&starting_after=N` has no body, and may come to a gateway that never saw the request. No store was to be added. So the id holds the session, its cell, the model's wording, and the five switches that its reader needs, in 56 characters.
+The gateway resumes the session from position 0, makes every event again, and skips those up to N. Three things had to stop depending on chance:
+
+- **Pieces.** Text used to come in pieces as large as each ack. A rider's reply is now read a token at a time.
+- **Ids** of items and calls follow from the session.
+- **Failures.** An `error` event used to take the next number. An app that went on after it would have skipped two real events.
+
+Two mistakes were caught before they shipped:
+
+- A response that broke off was stored as far as it went. If another gateway finished it, the next turn at the first would silently have gone on from a part. Only its request is stored now, until it ends there.
+- After a tunnel, the old connection is often still open at the gateway, and holds the rider's one seat. The first test of that got 429 after 15 s. A continuation now ends any earlier reader of its session.
+
+Stop strings do not fit in an id, and OpenAI's Responses API has none, so a response that has them cannot be continued.
+
+## Repeating a chat
+
+A seed that follows from the `Idempotency-Key` would find the saved reply only while the prompt is the same, and a new notice changes the prompt. So a request may carry a key that names its session in place of its text.
+The phone never quotes such a session, since the cell's blocks may be those of the old notice. The reply is read with the new request's tools, so if a notice's tools change in between, a saved call may show as text.
+
+## Measured
+
+`benchmarks/station_gateway.py` times a first token beside 980 streams. It has not been run yet.
+
+## Not built
+
+The playbook does not install it. A `GET` with no `stream` finds a response only at the gateway that stored it.

@@ -1,0 +1,31 @@
+"""A rider's `Idempotency-Key`. The same key and body name the same session at the cell, through any gateway."""
+
+from hashlib import sha256
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from draftcell.gateway.bodies import Choice
+
+HEADER = "Idempotency-Key"
+KEY_BYTES = 16
+
+
+def key_of(http: web.Request, body: bytes) -> bytes | None:
+    """It covers the body, so a key that is used again for another question is never given the first one's reply."""
+    if not (given := http.headers.get(HEADER)):
+        return None
+    return sha256(repr((given, http.path)).encode() + body).digest()[:KEY_BYTES]
+
+
+def seed_of(key: bytes) -> int:
+    """So that a cell which has no trace of the reply makes the same one."""
+    return int.from_bytes(key[:7])
+
+
+def keyed(choices: list[Choice], key: bytes) -> list[Choice]:
+    def with_key(choice: Choice, index: int) -> Choice:
+        circle = choice.request.circle and replace(choice.request.circle, key=key + index.to_bytes(4))
+        return choice._replace(request=replace(choice.request, circle=circle))
+
+    return [with_key(choice, index) for index, choice in enumerate(choices)]

@@ -1,0 +1,141 @@
+"""Riders who call a station's gateway with their own tokens. Each gets a phone of her own, under her name.
+
+The gateway checks no signature. It shows each new token to the cell, which has the fleet's secrets, the identity
+provider's keys and the revoked names as they are now. A token's claims are believed only once the cell has taken it.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, closing, contextmanager
+from http import HTTPStatus
+
+from aiohttp import web
+
+from draftcell.client import Client, DeniedError
+from draftcell.client.credential import TokenSource, check_credential, claims_of, rider_of
+from draftcell.gateway.errors import ApiError, bad_key
+from draftcell.gateway.pool import RETRY_BUSY_S, Pool
+from draftcell.gateway.responses.memory import Memory
+
+TRUSTED_S = 10.0  # for a token that the cell has taken. The cell still checks her name whenever text is asked for.
+MOST_CHECKS = 64  # at once, so that a flood of bad tokens does not become one of links at the cell
+MOST_UNCHECKED = 2048  # callers that wait for those
+MOST_RIDERS = 2000  # each holds a link to the cell's servers
+MOST_WAITING = 8  # requests of one rider, behind the one that has her seat
+IDLE_S = 60.0
+SWEEP_EVERY_S = 5.0
+
+MakeClient = Callable[[str | TokenSource], Client]
+
+
+class Rider:
+    """Owns one rider's phone. It dials with the token of her latest request, so it outlasts any one token."""
+
+    def __init__(self, name: str, token: str, make: MakeClient, wait_s: float) -> None:
+        self.name, self.token = name, token
+        self.client = make(lambda: self.token)
+        self.pool = Pool(lambda number: self.client, 1, MOST_WAITING, wait_s)
+        self.requests = 0  # under way
+        self.seen_at = time.monotonic()
+        self._readers: dict[bytes, web.Request] = {}  # by the name of the reply that each is reading
+
+    @contextmanager
+    def reading(self, reply: bytes | None, http: web.Request) -> Iterator[None]:
+        """End any earlier request for that reply. Its connection may have died unnoticed, and it has her one seat."""
+        if reply is None:
+            yield
+            return
+        if (earlier := self._readers.get(reply, http)) is not http and earlier.transport is not None:
+            earlier.transport.abort()
+        self._readers[reply] = http
+        try:
+            yield
+        finally:
+            if self._readers.get(reply) is http:
+                del self._readers[reply]
+
+
+class Riders:
+    """Owns the riders who have called lately, and the tokens that the cell has lately taken."""
+
+    def __init__(self, make: MakeClient, wait_s: float, memory: Memory) -> None:
+        self._make = make
+        self._wait_s = wait_s
+        self._memory = memory
+        self._riders: dict[str, Rider] = {}
+        self._trusted_until: dict[str, float] = {}  # by token: a date, as its own expiry is
+        self._checking = asyncio.Semaphore(MOST_CHECKS)
+        self._unchecked = 0
+
+    @asynccontextmanager
+    async def signed_in(self, token: str) -> AsyncIterator[Rider]:
+        """The token's rider, who is kept until the block ends. Raises an `ApiError` if the cell denies it."""
+        if not 0 < self._trusted_until.get(token, 0) - time.time() <= TRUSTED_S:
+            await self._check(token)
+        name = rider_of(token)
+        if (rider := self._riders.get(name)) is None:
+            self._make_room()
+            rider = self._riders[name] = Rider(name, token, self._make, self._wait_s)
+        rider.token = token
+        rider.requests += 1
+        try:
+            yield rider
+        finally:
+            rider.requests -= 1
+            rider.seen_at = time.monotonic()
+
+    def pools(self) -> list[Pool]:
+        return [rider.pool for rider in self._riders.values()]
+
+    async def keep_sweeping(self) -> None:
+        """Let idle riders go. One with a stored response stays, since only her phone can hear that it was erased."""
+        while True:
+            await asyncio.sleep(SWEEP_EVERY_S)
+            self._trusted_until = {token: until for token, until in self._trusted_until.items() if until > time.time()}
+            needed = self._memory.phones()
+            for rider in self._idle():
+                if rider.client not in needed and time.monotonic() > rider.seen_at + IDLE_S:
+                    self._drop(rider)
+
+    async def _check(self, token: str) -> None:
+        """On a link of its own, since a forged token may have the name of a rider who is here."""
+        try:
+            check_credential(token)
+        except ValueError:
+            raise bad_key("send your phone token as the API key") from None
+        if self._unchecked >= MOST_UNCHECKED:
+            raise _busy("too many tokens are waiting to be checked")
+        self._unchecked += 1
+        try:
+            async with self._checking:
+                with closing(self._make(token)) as phone:
+                    await phone.forget_erased()  # which only the cell's primary answers
+        except DeniedError as denial:
+            raise bad_key(str(denial)) from None
+        finally:
+            self._unchecked -= 1
+        expires = claims_of(token).get("exp")
+        until = time.time() + TRUSTED_S
+        self._trusted_until[token] = min(until, expires) if isinstance(expires, int | float) else until
+
+    def _idle(self) -> list[Rider]:
+        return [rider for rider in self._riders.values() if not rider.requests]
+
+    def _make_room(self) -> None:
+        """The rider who has been away longest goes, with her stored responses."""
+        if len(self._riders) < MOST_RIDERS:
+            return
+        if not (idle := self._idle()):
+            raise _busy(f"it is serving {MOST_RIDERS} riders")
+        rider = min(idle, key=lambda each: each.seen_at)
+        self._memory.forget_phone(rider.client)
+        self._drop(rider)
+
+    def _drop(self, rider: Rider) -> None:
+        del self._riders[rider.name]
+        rider.pool.close()
+
+
+def _busy(why: str) -> ApiError:
+    return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", f"the gateway is full: {why}", RETRY_BUSY_S)
