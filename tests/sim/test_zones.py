@@ -32,7 +32,7 @@ def member_zones(sim):
 
 
 @pytest.mark.parametrize("lost", "XY")
-@pytest.mark.parametrize(("zones", "standbys"), [("XXXXYYYYZZZZ", 2), ("XXXYYY", 2), ("XXXYYY", 1)])
+@pytest.mark.parametrize(("zones", "standbys"), [("XXXXXXXXYYZZ", 2), ("XXXYYY", 2), ("XXXYYY", 1)])
 def test_a_cell_keeps_every_promise_through_the_loss_of_any_zone(zones, standbys, lost):
     sim = running(4, servers=len(zones), stations=stations(zones), standbys=standbys)
     assert not warnings(sim)
