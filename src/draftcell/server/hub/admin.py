@@ -93,6 +93,15 @@ class ParentAdmin:
             answer.body = msgspec.json.encode(found | {"status": whole} if "status" in found else whole)
         return answer
 
+    async def restart(self, request: web.Request) -> web.Response:
+        """With nothing to drain, the workers may stop before one has answered. It then hangs up, like any server."""
+        try:
+            return await self.through_one(request)
+        except (aiohttp.ClientError, web.HTTPServiceUnavailable):
+            if self._crew.ending and request.transport is not None:
+                request.transport.abort()
+            raise
+
     async def passed(self, request: web.Request) -> web.StreamResponse:
         """An answer that its worker cuts short is cut short here too, so that it cannot pass for whole."""
         async with self._call(self._life_for(request), request, await request.read()) as theirs:
@@ -206,7 +215,8 @@ def parent_app(parent: "Parent") -> web.Application:
             web.get("/status", admin.status),
             web.get("/metrics", admin.metrics),
             web.get("/live", admin.through_one),
-            *(web.post(path, admin.through_one) for path in ("/reload", "/restart", "/settings", "/settings/check")),
+            *(web.post(path, admin.through_one) for path in ("/reload", "/settings", "/settings/check")),
+            web.post("/restart", admin.restart),
             web.post(f"{CELL}/recover", admin.through_one),
             web.post("/drain", admin.drain),
             web.delete("/drain", admin.drain),
