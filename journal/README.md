@@ -82,6 +82,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [From a district's repair to its last rider's token](dark-district.md)
 - [One slow server in a founding, a recovery and `status`](one-slow-server.md)
 - [Who may hold a cell](who-may-hold-a-cell.md)
+- [Spreading a cell over zones](zones.md)
 
 ## Handovers
 
@@ -146,6 +147,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 
 - [Applying the fleet's settings](applying-settings.md)
 - [Restarting in groups](restarting-in-groups.md)
+- [A thousand stations: reloads, `status` and etcd](large-fleets.md)
 - [Servers of two releases never serve together](one-release-at-a-time.md)
 - [Credentials](credentials.md)
 - [Riders' tokens from an identity provider](rider-tokens.md)

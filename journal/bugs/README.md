@@ -200,6 +200,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A fleet's first `apply` exited with 3, though every server was waiting for it](first-apply-looked-like-a-failure.md) | fixed | a tester of the apps |
 | [etcd's `--host-whitelist` was reported as a proxy](etcd-host-list-called-a-proxy.md) | fixed | a tester of the apps |
 | [etcd's history could grow unnoticed where only root may compact it](etcd-history-grew-unnoticed.md) | fixed | a reading of etcd's source |
+| [`restart` stopped at a hub that had obeyed it](restart-stopped-at-an-idle-hub.md) | fixed | the test suite |
 | [Before the first `apply`, a reload or a start deleted sessions unasked](reload-deletes-unasked.md) | fixed | a tester of the operator's tools |
 | [`reload` exited with 0 although a withdrawn key still worked](reload-hides-a-failed-fetch.md) | fixed | a tester of access |
 | [Taking a station out of the file kept every restarted server from starting](removed-station-stopped-every-start.md) | fixed | a tester of [the guard on deleting edits](reload-deletes-unasked.md) |

@@ -275,6 +275,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
 
     def __post_init__(self) -> None:
         self._check_servers()
+        self._check_zones()
         if self.other_secret_files and self.secret_file is None:
             raise ValueError("other_secret_files: needs secret_file")
         if self.riders and self.secret_file is None:
@@ -291,6 +292,13 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
             server.verifier.check(f"servers[{index}].verifier", self.model.prefill_token_ms)
         if len(set(urls := [server.url for server in self.servers if server.url])) < len(urls):
             raise ValueError("servers: each url must lead to one server, so no two may be the same")
+
+    def _check_zones(self) -> None:
+        """Two spellings of one zone would pass for two zones, and a cell's copies would seem to be apart."""
+        spellings: dict[str, str] = {}
+        for zone in (server.zone for server in self.servers if server.zone):
+            if (first := spellings.setdefault(zone.lower(), zone)) != zone:
+                raise ValueError(f"servers: the zones {first} and {zone} differ only in case, so spell them alike")
 
     def _check_cells(self) -> None:
         names = {server.name for server in self.servers}

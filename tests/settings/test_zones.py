@@ -47,6 +47,11 @@ def test_a_scenarios_zones_losses_and_absent_verifiers_reach_the_fleet_file(tmp_
     assert replace(fleet, servers=fleet.servers[::2]).server("s1") is None
 
 
+def test_two_spellings_of_one_zone_are_refused():
+    with pytest.raises(ValueError, match="the zones North and north differ only in case"):
+        Fleet(servers=(ServerSettings(name="a", zone="North"), ServerSettings(name="b", zone="north")), cells=())
+
+
 @pytest.mark.parametrize("size", [2, 3, 8, 9, 40])
 def test_without_zones_the_candidates_follow_the_home_in_the_file(size):
     fleet = in_zones(size)
