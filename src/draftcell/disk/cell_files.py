@@ -164,13 +164,17 @@ class CellFiles:
     def tidy(self) -> None:
         """Delete what the last manifest leaves out."""
         if self.untidy:
-            for segment in self.segments:
+            holed = [segment for segment in self.segments if segment.extent.holes]
+            for segment in holed:
                 segment.zero_holes()
             ours = {file.path for file in self._files()}
-            if paths := {*self._leftovers, *(file.path for file in self._dropped)} - ours:
-                for path in paths:
-                    path.unlink(missing_ok=True)
-                sync_folder(self.path)
+            with syncing([segment.file for segment in holed]):
+                if paths := {*self._leftovers, *(file.path for file in self._dropped)} - ours:
+                    for path in paths:
+                        path.unlink(missing_ok=True)
+                    sync_folder(self.path)
+            for segment in holed:
+                segment.extent = segment.extent._replace(holes=())
             self._unlinked += self._dropped
             self._leftovers, self._dropped, self._others, self.untidy = [], [], [], False
 

@@ -133,11 +133,10 @@ class Segment:
         return after, Extent(size + len(data), len(after), index_size + len(news), crc32(news, index_crc), holes)
 
     def zero_holes(self) -> None:
-        if holes := self.extent.holes:
-            zeros = bytes(STEP_BYTES)
-            steps = ((at, place + size) for place, size in holes for at in range(place, place + size, STEP_BYTES))
-            self.file.write([(at, zeros[: end - at]) for at, end in steps])
-            self.extent = self.extent._replace(holes=())
+        """They stay in the extent until the caller has synced the file."""
+        zeros, holes = bytes(STEP_BYTES), self.extent.holes
+        steps = ((at, place + size) for place, size in holes for at in range(place, place + size, STEP_BYTES))
+        self.file.write_unsynced([(at, zeros[: end - at]) for at, end in steps])
 
     def _changes(self, gone: list[tuple[Row, Piece]], added: list[Piece]) -> tuple[bytes, list[Row], list[Row]]:
         """The frames to append, the rows that are new or changed, and those to delete."""
