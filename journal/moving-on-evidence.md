@@ -20,7 +20,7 @@ The rule did ask for room, and a slow verifier reports none. But a primary that 
 - **Disks.** A cell leaves if the standby's usual sync is twice as quick, or if the write has waited for longer than ten of that standby's syncs. So a stuck disk among quick ones is left as soon as before, and among disks of 300 ms after 3.5 s. Late confirmations count against the primary's links only beyond the same ten syncs.
 - **Helpers.** A helper that has become slow sends its guests home only if their primary's batches are twice as quick.
 - **One at a time.** A server takes no cell from a primary that is merely slow while it is taking another, or within 2 s. That used to hold only for a shortage of CPU, and missed two requests that came together. A takeover, a hung verifier and a stuck disk never wait.
-- **Returns.** A takeover within a minute of a return makes the home keep up for 10 s in place of 3, and that doubles (`homecoming.py`). Only the server that took over remembers it, so the doubling is slower if two take turns.
+- **Returns.** A takeover within a minute of a return makes the home keep up for 10 s in place of 3, and after another for 20 s (`homecoming.py`). Only the server that took over remembers it.
 
 ## What each step gained
 
@@ -37,8 +37,12 @@ One run each. The real processes shared six cores with the load.
 | Before | 17 | 5.9 s | 553 |
 | Evidence | 0 | 2.4 s | 21 |
 | And a write's segments, indexes and folder synced side by side | 0 | 2.25 s | 2 |
+| And standbys judged late only after four syncs, in two runs (not kept) | 1; 0 | 3.0; 1.9 s | 45; 0 |
+| In its place, the zeros over deleted sessions and the folder side by side too, in two runs | 0 | 1.5; 1.8 s | 0 |
 
-A write that archived sessions took five or six syncs in a row. All but the log's come before the manifest, in no order that matters, so they now take the time of one.
+A write that archived sessions took five or six syncs in a row. All but the log's come before the manifest, in no order that matters, so they now take the time of one. So do those after it.
+
+The one handover in that table was for late confirmations, which at first needed no evidence. Standbys are still unlisted and listed again every few seconds, since they archive together and the reserve does not. Allowing them four syncs halved that, but would let one silent standby hold acks for as long.
 
 In the simulator, six flaps bring the cell home once.
 
@@ -47,6 +51,7 @@ In the simulator, six flaps bring the cell home once.
 - **I took handovers for the whole cause of the first case.** With the large cell staying put, its riders still waited 5.2 s. Every helper had found itself slow and resigned at the same moment, so all of their guests were prefilled again at home.
 - **Scaling the fit by the last batches' lateness.** A helper that was busy with prefill put its whole slowdown down to prefill and drafts. It reported batches of 60 ms while none took under 150, and was given two cells. A standby's figure is now never less than some recent batch really took.
 - **One figure for both sides.** Two verifiers that are alike differ by two for a batch or so. The primary is now judged at its best, and the standby at its worst.
+- **Doubling the wait for a return up to ten minutes.** A home that was paused five times then stayed a standby for over half a minute after it was well. The limit of 20 s leaves a slower flap one failover for each.
 - **Counting the syncs in the stalled write,** and pricing those at the standby. With syncs of 150 to 450 ms, chance alone moved the cell.
 
 ## What it costs

@@ -110,7 +110,7 @@ def test_what_a_verifier_says_of_its_latest_batches(case, took_s, prefilled, run
     assert said.recent and not latest.summary(11.5, running).recent
 
 
-@pytest.mark.parametrize(("steady_s", "stayed_s", "next_s"), [(3, 2, 10), (10, 59, 20), (400, 1, 600), (400, 60, 3)])
+@pytest.mark.parametrize(("steady_s", "stayed_s", "next_s"), [(3, 2, 10), (10, 59, 20), (20, 1, 20), (20, 60, 3)])
 def test_the_wait_before_a_return_home(steady_s, stayed_s, next_s):
     assert next_steady_s(steady_s, stayed_s) == next_s
 

@@ -1,7 +1,7 @@
 """How long a cell's home must have kept up before the cell returns to it.
 
 A home that fails again soon after a return has cost the riders a second failover for nothing. So the server that then
-takes the cell over asks for a longer spell, and for twice that after each relapse. A home whose link flaps is never
+takes the cell over asks for a longer spell, and for twice that after another relapse. A home whose link flaps is never
 well for so long, and stays a standby.
 """
 
@@ -9,7 +9,7 @@ from math import inf
 
 USUAL_S = 3.0
 FIRST_BACKOFF_S = 10.0
-LONGEST_BACKOFF_S = 600.0
+LONGEST_BACKOFF_S = 20.0  # since the heir carries two cells meanwhile, and an operator may be waiting for the return
 SOON_S = 60.0  # a return that lasts this long has held
 
 
