@@ -33,4 +33,7 @@ One byte in most `Filled` messages.
 ## A later alarm
 
 Seed 102000558 of `models` was overdue at 957b61d8, and passes since only because the run has shifted. Its primary was isolated for its last 1.1 s, and expired the session alone. The next primary dropped it at its first second of service.
-The judge seems to count that isolated time as seen by the standbys' disks. That was not confirmed, and nothing was changed.
+Seed 102000727 of `third` was the same, with a primary that was mute for its last 1.5 s.
+
+Both were false alarms. In each, every other copy had the session at 16 s of age, one second short of its expiry, while the judge had counted over 17 s. It took the cut-off primary's last moments for service that the standbys had seen.
+When a primary stops, the judge now takes back the time since another disk last synced for it. With that change alone, both seeds pass at 957b61d8. `tests/sim/test_excuses.py` checks that no more is taken back, and plants overdue text across a takeover.

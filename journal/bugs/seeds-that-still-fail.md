@@ -22,7 +22,7 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 104000263, 104000422 | Late | The same |
 
 These had failed and pass there with no fix, perhaps only because their runs have shifted. Five were late: 77001315 `third`, 102000166 and 77000466 `hub`, and 60004146 and 77001165 `notices`. 102000132 `notices` lacked a notice.
-Text was overdue in [102000558 `models`](overdue-in-a-change-of-model.md#a-later-alarm), [102000566 `wavering`](idle-seat-renews-a-finished-reply.md) and 102000727 `third`.
+Text was overdue in [102000558 `models`](overdue-in-a-change-of-model.md#a-later-alarm), [102000566 `wavering`](idle-seat-renews-a-finished-reply.md) and 102000727 `third`. The first and the last were false alarms, with one cause.
 
 Mended since the tables below are [60002026 and 101000490](small-worker-starves.md), [82000124](first-poll-drops-texts.md) and [91000157](newcomers-prefixes-hold-a-move.md).
 

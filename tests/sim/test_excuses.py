@@ -274,3 +274,25 @@ def test_an_erasure_may_not_take_a_reply_that_its_primary_could_show_to_be_later
         sim.run_for(10)
     assert (stored(sim, SHORT) == probe.tokens()) == (verdict == "kept")
     assert verdict != "excused" or sim.excused[Excuse.ERASURE_WON]
+
+
+def test_only_the_time_that_a_deposed_primary_counted_alone_is_not_owed():
+    sim, _ = in_custody()
+    sim.run_for(4)
+    served, old = sim.ledger.served, sim.primary()
+    before_s = served.steady_s(0, 0)
+    sim.faults.inject("isolate", old), sim.faults.inject("etcd_down")
+    sim.run_for(1.2)
+    assert served.steady_s(0, 0) >= before_s + 1
+    sim.faults.inject("kill", old)
+    sim.run_for(0.5)
+    assert before_s - 1 <= served.steady_s(0, 0) <= before_s
+
+
+def test_text_that_is_kept_too_long_is_still_caught_across_a_takeover(monkeypatch):
+    servers_keep_text_for(RETENTION_S + 7, monkeypatch)
+    sim, _ = in_custody()
+    sim.run_for(10)
+    sim.faults.inject("isolate")
+    with found(Harm.OVERDUE):
+        sim.run_for(2 * RETENTION_S)

@@ -25,9 +25,24 @@ class Service:
         self.slots: list[float] = []  # when each was
         self.steady = 0  # the slots that no cell could fail to count
         self.spell = 0  # how many in a row one primary has now served
-        self.primary: object = None
+        self.primary: tuple[Machine, int] | None = None  # with its epoch
         self.synced: set[Machine] = set()  # since two last had
         self.credit = 0
+        self.writers: set[Machine] = set()  # that have synced in this slot
+        self.shared_slots = 0  # how many there had been when a second disk last synced for this primary
+
+    def follow(self, primary: tuple[Machine, int] | None) -> None:
+        """A primary that stops may have been cut off, so nobody owes the time that only its own disk has seen."""
+        writers, self.writers = self.writers, set()
+        if self.primary is None:
+            self.shared_slots = len(self.slots)
+        elif primary != self.primary:
+            self.steady &= (1 << self.shared_slots) - 1
+            self.shared_slots = len(self.slots)
+        elif writers - {self.primary[0]}:
+            self.shared_slots = len(self.slots)
+        self.spell = self.spell + 1 if primary and primary == self.primary else 0
+        self.primary = primary
 
 
 class ServedTime:
@@ -55,6 +70,7 @@ class ServedTime:
     def synced(self, machine: Machine, cell: int) -> None:
         service = self._cells[cell]
         service.synced.add(machine)
+        service.writers.add(machine)
         if len(service.synced) > 1:
             service.synced, service.credit = set(), UNWRITTEN_SLOTS
 
@@ -67,8 +83,8 @@ class ServedTime:
             service, slot = self._cells[cell], 1 << self.next_slot(cell)
             served = cell in claimed and service.credit > 0
             primary = latest.get(cell) if served else None
-            service.spell = service.spell + 1 if primary and primary == service.primary else 0
-            service.primary, service.credit = primary, service.credit - served
+            service.follow(primary)
+            service.credit -= served
             if served or cell in removed:
                 service.slots.append(cluster.world.now)
             if service.spell >= SETTLING_SLOTS:
