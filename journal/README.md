@@ -129,6 +129,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [The Responses API, and a gateway behind a load balancer](responses-api.md)
 - [Tool calls and grammars](tools-and-grammars.md)
 - [Thinking, and what a reply may be](thinking.md)
+- [Penalties, biases and several replies](penalties.md)
 - [A second client, from the protocol page alone](javascript-client.md)
 - [Chats and real drafters in JavaScript](javascript-chat.md)
 - [Starting from one URL](one-url.md)

@@ -228,7 +228,7 @@ async def test_a_caller_that_goes_away_frees_the_seat_and_the_phone(stream):
         ({"data": b'{"messages": ' + b"[" * 100_000}, 400, ""),
         ({"data": b" " * 1_100_000}, 413, "size"),
         ({"json": {"model": "hash"}}, 400, "messages"),
-        ({"json": CHAT | {"n": 2}}, 400, "n is not supported"),
+        ({"json": CHAT | {"n": 2}}, 400, "n must be 1 at a temperature of 0"),
         ({"json": CHAT | {"max_tokens": 0}}, 400, "max_tokens"),
         ({"json": CHAT | {"temperature": -1}}, 400, "limits"),
         ({"json": CHAT | {"temperature": 1, "top_p": 1.5}}, 400, "top_p"),

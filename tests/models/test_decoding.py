@@ -46,6 +46,8 @@ RULES = [
     Decoding(top_p=0.6),
     Decoding(top_p=0.9, top_k=10, min_tokens=50),
     Decoding(ignore_eos=True),
+    Decoding(presence_penalty=1.5, frequency_penalty=0.7, repetition_penalty=1.3, min_p=0.05, logit_bias={1: -9}),
+    Decoding(grammar=json_grammar(TRIP), repetition_penalty=2, logit_bias={1: 100, 50: -100}),
 ]
 
 

@@ -16,7 +16,7 @@ from draftcell.admin.client import AdminClient
 from draftcell.lab.cluster.processes import DRAFTCELL, running
 from draftcell.models.text import ChatMessage, ReplyText
 from draftcell.protocol.admin import ServerStatus
-from draftcell.protocol.phone import Request
+from draftcell.protocol.phone import Decoding, Request
 from draftcell.settings import Fleet, load_fleet, save_fleet
 from draftcell.tomlfile import read_toml
 
@@ -49,6 +49,10 @@ def test_replies_stay_exact_through_a_failover_and_strangers_are_refused(runner,
     assert min(map(len, replies)) > 100, "a reply this short might end before the failover"
     expected = [spelled(reply) for reply in replies]
     stop = re.findall("[a-z]{2} [a-z]", expected[0])[-1]
+    rules = {"presence_penalty": 1.0, "frequency_penalty": 0.5, "repetition_penalty": 1.3, "min_p": 0.05}
+    penalised = Request(prompts[0], 5, TOKENS, 0.7, decoding=Decoding(**rules, logit_bias={1: -100}))
+    cases.append(({"temperature": 0.7, "logit_bias": {"1": -100}, "extra_body": rules}, QUESTIONS[0]))
+    expected.append(spelled(tiny.alone(penalised).tokens))
     cases.append(({"temperature": 0, "stop": stop}, QUESTIONS[0]))
     expected.append(expected[0][: expected[0].index(stop)])
     fleet_file = tmp_path / "cell" / "fleet.toml"

@@ -11,6 +11,12 @@ export interface Decoding {
   ignoreEos?: boolean;
   /** In llguidance's Lark syntax. */
   grammar?: string;
+  presencePenalty?: number;
+  frequencyPenalty?: number;
+  repetitionPenalty?: number;
+  minP?: number;
+  /** From token ids to what is added to their logits. */
+  logitBias?: Readonly<Record<number, number>>;
 }
 
 export interface Sampling {

@@ -5,6 +5,8 @@ import { isCount } from "./wire.js";
 
 export const MOST_BLOCKS = 255;
 export const MOST_PROMPT_BYTES = 131_072;
+// Each token with a bias counts as this much of the prompt.
+const BIAS_BYTES = 15;
 
 // Half of a surrogate pair has no UTF-8 form.
 export const isText = (value) => typeof value === "string" && !/\p{Surrogate}/u.test(value);
@@ -48,17 +50,47 @@ export function checkStop(stop) {
 
 /** The cell judges the values, and answers with an error. Only a wrong type or size would close the link. */
 function checkDecoding({ topP = 1, topK = 0, minTokens = 0, ignoreEos = false, grammar = "", ...rest }, text) {
-  const [unknown] = Object.keys(rest);
-  demand(!unknown, `${unknown} is not one of topP, topK, minTokens, ignoreEos and grammar`);
+  const penalties = checkPenalties(rest);
   demand(Number.isFinite(topP), "topP must be a number");
   demand(isCount(topK) && isCount(minTokens), "topK and minTokens must be whole numbers");
   demand(typeof ignoreEos === "boolean", "ignoreEos must be true or false");
   demand(isText(grammar), "grammar must be well-formed text");
+  const biasBytes = BIAS_BYTES * Object.keys(penalties.logitBias ?? {}).length;
   demand(
-    new TextEncoder().encode(text + grammar).length <= MOST_PROMPT_BYTES,
-    "prompt must be at most 131,072 bytes, with its grammar",
+    new TextEncoder().encode(text + grammar).length + biasBytes <= MOST_PROMPT_BYTES,
+    "prompt must be at most 131,072 bytes, with its grammar and biases",
   );
-  return Object.freeze({ topP, topK, minTokens, ignoreEos, grammar });
+  return Object.freeze({ topP, topK, minTokens, ignoreEos, grammar, ...penalties });
+}
+
+/** All five, or none of them if none is in use. */
+function checkPenalties({
+  presencePenalty = 0,
+  frequencyPenalty = 0,
+  repetitionPenalty = 1,
+  minP = 0,
+  logitBias = {},
+  ...rest
+}) {
+  const numbers = { presencePenalty, frequencyPenalty, repetitionPenalty, minP };
+  const [unknown] = Object.keys(rest);
+  const known = `topP, topK, minTokens, ignoreEos, grammar, ${Object.keys(numbers).join(", ")} and logitBias`;
+  demand(!unknown, `${unknown} is not one of ${known}`);
+  for (const [name, value] of Object.entries(numbers)) demand(Number.isFinite(value), `${name} must be a number`);
+  const isPlain = Object.prototype.toString.call(logitBias) === "[object Object]";
+  const isBias = ([token, bias]) => /^\d+$/.test(token) && isCount(Number(token)) && Number.isFinite(bias);
+  demand(isPlain && Object.entries(logitBias).every(isBias), "logitBias must be an object from token ids to numbers");
+  const inUse = [presencePenalty, frequencyPenalty, repetitionPenalty - 1, minP, Object.keys(logitBias).length];
+  return inUse.some(Boolean) ? { ...numbers, logitBias: Object.freeze({ ...logitBias }) } : {};
+}
+
+/** The seeds of `n` replies to one request. As in vLLM, each follows the last. */
+export function seedsOf({ seed, temperature }, n) {
+  demand(isCount(n) && n >= 1 && n <= 128, "n must be from 1 to 128");
+  demand(n === 1 || temperature > 0, "n must be 1 at a temperature of 0, where all replies would be alike");
+  demand(seed === undefined || isWide(seed), "seed must be from 0 to 2^64 - 1, and a BigInt from 2^53 on");
+  const first = BigInt(seed ?? randomSeed());
+  return Array.from({ length: n }, (_, number) => BigInt.asUintN(64, first + BigInt(number)));
 }
 
 /** The app's request, with its defaults filled in. */

@@ -72,10 +72,7 @@ export class Quoter {
       max_tokens: maxTokens,
       prompt: typeof passages.at(-1) === "string" ? passages.pop() : "",
     };
-    if (decoding) {
-      const { topP: top_p, topK: top_k, minTokens: min_tokens, ignoreEos: ignore_eos, grammar } = decoding;
-      Object.assign(request, { prefix: [], decoding: { top_p, top_k, min_tokens, ignore_eos, grammar } });
-    }
+    if (decoding) Object.assign(request, { prefix: [], decoding: onTheWire(decoding) });
     if (passages.length === 0) return { type: "Ask", request };
     const marks = passages.some((passage) => passage?.[0] === BLOCKS) && marksIn([...prefix, prompt].join(""));
     return { type: "Compose", request, version: this.prefixes.version, passages, ...(marks && { marks }) };
@@ -124,4 +121,17 @@ export class Quoter {
     }
     return [block];
   }
+}
+
+function onTheWire({ topP, topK, minTokens, ignoreEos, grammar, logitBias, ...penalties }) {
+  const usual = { top_p: topP, top_k: topK, min_tokens: minTokens, ignore_eos: ignoreEos, grammar };
+  if (!logitBias) return usual;
+  return {
+    ...usual,
+    presence_penalty: penalties.presencePenalty,
+    frequency_penalty: penalties.frequencyPenalty,
+    repetition_penalty: penalties.repetitionPenalty,
+    min_p: penalties.minP,
+    logit_bias: Object.entries(logitBias).map(([token, bias]) => [Number(token), bias]),
+  };
 }

@@ -49,7 +49,10 @@ function record(...groups) {
   };
 }
 
-const decoding = record({ top_p: number, top_k: count, min_tokens: count, ignore_eos: bool, grammar: str });
+const decoding = record(
+  { top_p: number, top_k: count, min_tokens: count, ignore_eos: bool, grammar: str },
+  { presence_penalty: number, frequency_penalty: number, repetition_penalty: number, min_p: number, logit_bias: array },
+);
 const request = record(
   { prompt: str, seed: wide, max_tokens: count, temperature: number, stop: listOf(str) },
   { prefix: listOf(str), decoding },

@@ -473,6 +473,15 @@ test("rules on decoding go with the request, and a mistyped one is refused at on
   });
 });
 
+test("penalties and biases go with the request, and a mistyped one is refused at once", async (t) => {
+  const script = new Script(t);
+  for (const decoding of [{ minP: "0.1" }, { logitBias: { train: 1 } }, { logitBias: new Map([[7, 1]]) }])
+    assert.throws(() => script.phone.ask({ prompt: "Hi", decoding }), /must be/);
+  const decoding = { presencePenalty: 1, frequencyPenalty: 0.5, repetitionPenalty: 2, minP: 0.1, logitBias: { 7: -9 } };
+  await script.run({ do: "ask", request: { ...ASK.request, decoding } }, status(A));
+  assert.deepEqual(Object.values(script.sent[0].request.decoding).slice(5), [1, 0.5, 2, 0.1, [[7, -9]]]);
+});
+
 test("an error with no close, as Node gives for a refused connection, ends the link", async (t) => {
   const script = new Script(t);
   await script.run(ASK, dials(A));

@@ -365,6 +365,15 @@ test("thinking is no part of a reply's text, and meets no stop string, also once
   assert.equal((await resumed.whole()).content, "Yes. Go");
 });
 
+test("a chat's choices run in turn, each with the next seed", async (t) => {
+  const client = await twoTokenizers(t, [1])("ws://s1");
+  const [chat, said] = [{ messages: [{ role: "user", content: "Hi" }], seed: 2n ** 64n - 1n }, []];
+  for (const reply of client.choices({ ...chat, temperature: 1 }, 3))
+    said.push([reply.saved.request.seed, said.length === 1 ? "skipped" : (await reply.whole()).content]);
+  assert.deepEqual(said.flat(), [`${chat.seed}`, "Next train", "0", "skipped", "1", "Next train"]);
+  assert.throws(() => [...client.choices(chat, 2)], /n must be 1 at a temperature of 0/);
+});
+
 test("a client takes the tokenizer that its cell gives, if its server has another", async (t) => {
   const client = await twoTokenizers(t, [1])("ws://s2");
   const { content } = await client.chat({ messages: [{ role: "user", content: "Hi" }] }).whole();

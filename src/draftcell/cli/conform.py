@@ -13,7 +13,15 @@ from msgspec.structs import replace
 
 from draftcell.cli.options import within
 from draftcell.models.base import Verdict, Verifier
-from draftcell.models.conformance import ALONE, Examiner, NonconformingError, Trial, make_requests, trials_of
+from draftcell.models.conformance import (
+    ALONE,
+    Examiner,
+    NonconformingError,
+    Trial,
+    make_requests,
+    trials_of,
+    with_rules,
+)
 from draftcell.models.load import PLUGIN, load_engine, load_verifier
 from draftcell.models.names import VLLM, runs_apart, takes_trees
 from draftcell.models.plugin.drafter import PluginDrafter
@@ -79,7 +87,8 @@ def conforms(settings: ModelSettings, seed: int | None, prompt_tokens: int, repl
 
 async def _examine(settings: ModelSettings, seed: int, prompt_tokens: int, reply_tokens: int) -> bool:
     with _fresh(settings) as verifier:
-        requests, fingerprint = make_requests(verifier, seed, prompt_tokens, reply_tokens), verifier.fingerprint
+        requests = with_rules(verifier, make_requests(verifier, seed, prompt_tokens, reply_tokens))
+        fingerprint = verifier.fingerprint
         replies = await Examiner(verifier, ALONE, requests, None, seed).run()
     print(f"{len(replies)} replies with {sum(len(reply.tokens) for reply in replies)} tokens from [{fingerprint}]")
 

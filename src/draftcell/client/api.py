@@ -3,7 +3,7 @@
 import asyncio
 import math
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
@@ -21,6 +21,7 @@ from draftcell.client.errors import (
     OtherModelError,
     OtherTokenizerError,
     RefusedError,
+    RequestError,
     UnavailableError,
 )
 from draftcell.client.patience import Patience, awake_timeout
@@ -38,6 +39,7 @@ from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
 from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Request
+from draftcell.protocol.requests import choices_objection, choices_of
 from draftcell.protocol.wording import Wording
 
 SHOWN_DRAFT_TOKENS = 8  # a quiet cell orders no drafts, and a reader who wants them would see none
@@ -389,6 +391,14 @@ class Client:
         self._phone.use_text(self._text)
         self._reply = Reply(self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf)
         return self._reply
+
+    def choices(self, request: Request, n: int, *, new: bool = False) -> Iterator[Reply]:
+        """That many replies to the request. A phone has one seat, so taking the next cancels one that is unfinished."""
+        if reason := choices_objection(request, n):
+            raise RequestError("bad_request", reason)
+        for choice in choices_of(request, n):
+            with self.ask(choice, new=new) as reply:
+                yield reply
 
     async def _learn(self, other: OtherModelError) -> bool:
         """Take that model's text, and say whether it has another tokenizer."""

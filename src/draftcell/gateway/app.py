@@ -44,7 +44,7 @@ from draftcell.models.text import Text
 from draftcell.net.callers import callers
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
-from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
+from draftcell.protocol.requests import OVER_CACHE, TOO_LONG, choices_of
 from draftcell.sessions.erasures import owner
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
@@ -411,6 +411,7 @@ class Gateway:
                 for each in body.choices(text, self._limits(kind, model))
             ]
             counts = [text.count(each.request.text) for each in choices]
+            choices = [each._replace(request=one) for each in choices for one in choices_of(each.request, body.n)]
         except (msgspec.DecodeError, UnicodeError, RecursionError, UserError) as error:
             raise bad_field(None, str(error)) from error
         except ApiError as error:

@@ -29,17 +29,17 @@ from draftcell.models.text import Text
 from draftcell.models.thinking import Thinking
 from draftcell.models.tools import SchemaError, json_grammar
 from draftcell.models.written import NoThinkingError, ToolChoice, WrittenChat, write_chat
-from draftcell.protocol.limits import MAX_REPLY_TOKENS
+from draftcell.protocol.limits import MAX_BIAS, MAX_CHOICES, MAX_REPLY_TOKENS
 from draftcell.protocol.nesting import TOO_DEEP, too_deep
 from draftcell.protocol.phone import Decoding, Request
-from draftcell.protocol.requests import objection
+from draftcell.protocol.requests import choices_objection, objection
 
 MAX_BODY_BYTES = 1 << 20  # the longest prompt fits, however its JSON is escaped
-MOST_CHOICES = 128  # of one request, as in OpenAI's API
 ANY_SEED = -1  # as in vLLM and llama.cpp
 # An escaped backslash and a surrogate pair are kept. What is left is half of a pair.
 SURROGATES = re.compile(rb"(\\\\|\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2})|\\ud[89a-f][0-9a-f]{2}", re.IGNORECASE)
 
+TokenId = Annotated[str, Meta(pattern=r"^[0-9]{1,10}\Z")]
 Effort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
 
 
@@ -116,6 +116,11 @@ class Common(Strict, kw_only=True):
     temperature: float = 0.0
     top_p: float = 1.0
     top_k: int = 0
+    min_p: float = 0.0
+    presence_penalty: float = 0.0
+    frequency_penalty: float = 0.0
+    repetition_penalty: float = 1.0
+    logit_bias: dict[TokenId, float] = field(default_factory=dict)
     min_tokens: int = 0
     ignore_eos: bool = False
     seed: int | None = None
@@ -165,18 +170,22 @@ class Common(Strict, kw_only=True):
 
 class Body(Common, kw_only=True):
     max_tokens: int | None = None
+    n: int = 1
     response_format: ResponseFormat = field(default_factory=ResponseFormat)
 
     def choices(self, text: Text, limits: Limits) -> list[Choice]:
-        """The replies that it asks for, in the order of their indexes."""
+        """One for each of its prompts. Each is to be asked `n` times."""
         try:
             choices = self._choices(text, limits)
         except SchemaError as error:
             name = "tools" if error.tool else "response_format"
             raise bad_field(name, f"{name} is not supported as it is: {error}") from None
         for choice in choices:  # with every stop string, whether the cell or the reader will apply it
-            if reason := objection(replace(choice.request, stop=self._stops())):
+            reason = objection(replace(choice.request, stop=self._stops())) or choices_objection(choice.request, self.n)
+            if reason:
                 raise from_objection(reason, self.grammar_field())
+        if len(choices) * self.n > MAX_CHOICES:
+            raise bad_field("n", f"n may give {MAX_CHOICES} replies at most, for all prompts together")
         return choices
 
     def grammar_field(self) -> str:
@@ -203,9 +212,24 @@ class Body(Common, kw_only=True):
         max_tokens = limits.text if chat.free and chat.thinking == Thinking.NONE else limits.whole
         if self.max_tokens is not None:
             max_tokens = min(self.max_tokens, MAX_REPLY_TOKENS)
-        top_k = 0 if self.top_k == -1 else self.top_k
-        decoding = Decoding(self.top_p, top_k, self.min_tokens, self.ignore_eos)
-        return chat.request(seed, max_tokens, self.temperature, decoding)
+        return chat.request(seed, max_tokens, self.temperature, self._decoding())
+
+    def _decoding(self) -> Decoding:
+        """As in vLLM, a bias beyond its limits counts as the limit."""
+        biases = sorted(
+            (int(token), float(max(-MAX_BIAS, min(bias, MAX_BIAS)))) for token, bias in self.logit_bias.items()
+        )
+        return Decoding(
+            top_p=self.top_p,
+            top_k=0 if self.top_k == -1 else self.top_k,
+            min_tokens=self.min_tokens,
+            ignore_eos=self.ignore_eos,
+            presence_penalty=self.presence_penalty,
+            frequency_penalty=self.frequency_penalty,
+            repetition_penalty=self.repetition_penalty,
+            min_p=self.min_p,
+            logit_bias=tuple(biases),
+        )
 
 
 class ChatBody(Body, kw_only=True):
@@ -280,7 +304,7 @@ class ChatBody(Body, kw_only=True):
 
 
 class CompletionBody(Body, kw_only=True):
-    prompt: str | Annotated[list[str], Meta(min_length=1, max_length=MOST_CHOICES)]
+    prompt: str | Annotated[list[str], Meta(min_length=1, max_length=MAX_CHOICES)]
 
     def begin_with(self, shared: Shared) -> None:
         self.prompt = [self._opening(shared) + prompt for prompt in self._prompts()]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from draftcell.models.base import Job, Part, Verdict, Verified, Verifier
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_PROMPT_BYTES
-from draftcell.protocol.phone import Finish, Request
+from draftcell.protocol.phone import Decoding, Finish, Request
 
 SENTENCE = "the next train to Harrow leaves from platform 4 , is it late ? où fährt 東京 🚆 \n"
 WORDS = SENTENCE.split(" ")
@@ -22,6 +22,14 @@ MOST_PARTS = 3  # of a trial request
 BRIEF_PROMPT_TOKENS = 100
 BRIEF_REPLY_TOKENS = 8
 BRIEF_TEMPERATURE = 1.5
+# By the number of the request that has it. Requests 5, 8 and 9 are greedy, and 10 and 11 are sampled.
+RULES: dict[int, tuple[str, object]] = {
+    5: ("presence_penalty", 2.0),
+    8: ("frequency_penalty", 1.5),
+    9: ("repetition_penalty", 1.8),
+    10: ("min_p", 0.2),
+    11: ("logit_bias", tuple((token, 4.0) for token in range(32, 64))),
+}
 
 
 class NonconformingError(Exception):
@@ -92,6 +100,18 @@ def make_requests(verifier: Verifier, seed: int, prompt_tokens: int, reply_token
     if reason := next(filter(None, map(verifier.objection, requests)), ""):
         raise NonconformingError(f"it refuses a trial request: {reason}")
     return requests
+
+
+def with_rules(verifier: Verifier, requests: list[Request]) -> list[Request]:
+    """The same requests, of which some have one rule on sampling, if the engine says that it obeys that rule.
+
+    An engine that keeps counts of a session's tokens must drop those of a rejected draft, and recount a lost cache.
+    """
+    ruled = list(requests)
+    for number, (name, value) in RULES.items():
+        if name in verifier.obeys:
+            ruled[number] = replace(requests[number], decoding=replace(Decoding(), **{name: value}))
+    return ruled
 
 
 async def try_briefly(verifier: Verifier, takes_trees: bool = True) -> None:

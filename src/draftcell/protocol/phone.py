@@ -1,7 +1,7 @@
 """Messages between a phone and a server: MessagePack arrays that start with a tag, one in each WebSocket frame."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from enum import IntEnum
 from itertools import pairwise
 from typing import Annotated
@@ -16,6 +16,7 @@ VERSION = 1
 SESSION_ID_BYTES = 12
 OWNER_BYTES = 12  # of the hash that stands for a name
 USUAL_REQUEST_FIELDS = 5
+USUAL_DECODING_FIELDS = 5
 MOST_USERS = 64  # in one enquiry
 NOTICE_MARK = "\ufdd2"  # in a request, this and a notice's version stand for its text
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
@@ -48,6 +49,22 @@ class Decoding(Struct, array_like=True, frozen=True, forbid_unknown_fields=True,
     min_tokens: int = 0  # no end token comes before this many others
     ignore_eos: bool = False  # an end token does not end the reply
     grammar: str = ""  # in llguidance's Lark syntax
+    presence_penalty: float = 0.0  # taken from the logit of each token that the reply has
+    frequency_penalty: float = 0.0  # the same, for each time that it has it
+    repetition_penalty: float = 1.0  # divides a positive logit, or multiplies a negative one, in the prompt or reply
+    min_p: float = 0.0  # a token must be this part as likely as the likeliest
+    logit_bias: tuple[tuple[Count, float], ...] = ()  # tokens, and what is added to their logits; or a mapping of them
+
+    def __post_init__(self) -> None:
+        given: object = self.logit_bias
+        if isinstance(given, Mapping | list):  # which could not be hashed
+            msgspec.structs.force_setattr(self, "logit_bias", tuple(sorted(dict(given).items())))
+
+    def fields(self) -> tuple[object, ...]:
+        """As a phone sends it, and as a session's id covers it. The last five are left out if none is in use."""
+        fields = msgspec.structs.astuple(self)
+        in_use = fields[USUAL_DECODING_FIELDS:] != self.__struct_defaults__[USUAL_DECODING_FIELDS:]
+        return fields if in_use else fields[:USUAL_DECODING_FIELDS]
 
 
 class Layout(Struct, array_like=True, frozen=True, gc=False):
@@ -488,7 +505,7 @@ def _fields(message: Vouching | Status) -> tuple[object, ...]:
 
 def encode_ask(ask: Ask) -> bytes:
     """The optional fields at the end of a request are left out while they are empty, since the uplink is dear."""
-    fields = list(msgspec.structs.astuple(ask.request))
+    fields = [each.fields() if isinstance(each, Decoding) else each for each in msgspec.structs.astuple(ask.request)]
     while len(fields) > USUAL_REQUEST_FIELDS and not fields[-1]:
         fields.pop()
     return encode((ask.__struct_config__.tag, ask.ticket, fields, *_fields(ask)[3:]))
@@ -503,7 +520,7 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
         return hashlib.sha256(encode((phone, request.key, generation))).digest()[:SESSION_ID_BYTES]
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
     switched = (generation,) if generation else ()
-    decoding = () if request.decoding is None else (request.decoding,)
+    decoding = () if request.decoding is None else (request.decoding.fields(),)
     circle = () if request.circle is None else (request.circle.secret,)
     user = () if request.user is None else (request.user,)
     named = fields + request.prefix + switched + decoding + circle + user

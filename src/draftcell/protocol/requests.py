@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from draftcell.protocol import limits
 from draftcell.protocol.phone import Decoding, Request
 
@@ -27,6 +29,20 @@ def objection(request: Request) -> str:
     return "" if request.decoding is None else _decoding_objection(request, request.decoding)
 
 
+def choices_objection(request: Request, n: int) -> str:
+    """Why the request cannot have that many replies; empty if it can."""
+    if not 1 <= n <= limits.MAX_CHOICES:
+        return f"n must be from 1 to {limits.MAX_CHOICES}"
+    if n > 1 and not request.temperature:
+        return "n must be 1 at a temperature of 0, where all replies would be alike"
+    return ""
+
+
+def choices_of(request: Request, n: int) -> list[Request]:
+    """As in vLLM, each reply has the seed after the last one's."""
+    return [replace(request, seed=(request.seed + number) % 2**64) for number in range(n)]
+
+
 def unobeyed(request: Request, obeyed: Collection[str]) -> str:
     """Names a field of `request.decoding` that is in use and that a model does not obey; empty if there is none."""
     for name in () if request.decoding is None else Decoding.__struct_fields__:
@@ -48,6 +64,29 @@ def _decoding_objection(request: Request, decoding: Decoding) -> str:
         return "ignore_eos may not be combined with tools or a grammar"
     if (size := len(decoding.grammar.encode())) > limits.MAX_GRAMMAR_BYTES:
         return f"grammar is too large: it has {size} bytes, and may have {limits.MAX_GRAMMAR_BYTES}"
-    if (size := size + len(request.text.encode())) > limits.MAX_PROMPT_BYTES:
-        return f"{TOO_LONG} {size} bytes with its grammar, and may have {limits.MAX_PROMPT_BYTES}"
+    if reason := _sampling_objection(decoding):
+        return reason
+    size += len(request.text.encode()) + limits.BIAS_BYTES * len(decoding.logit_bias)
+    if size > limits.MAX_PROMPT_BYTES:
+        return f"{TOO_LONG} {size} bytes with its grammar and biases, and may have {limits.MAX_PROMPT_BYTES}"
+    return ""
+
+
+def _sampling_objection(decoding: Decoding) -> str:
+    """Each test is written so that NaN fails it."""
+    ranges = {
+        "presence_penalty": (-limits.MAX_PENALTY, limits.MAX_PENALTY),
+        "frequency_penalty": (-limits.MAX_PENALTY, limits.MAX_PENALTY),
+        "repetition_penalty": (1 / limits.MAX_REPETITION_PENALTY, limits.MAX_REPETITION_PENALTY),
+        "min_p": (0, 1),
+    }
+    for name, (least, most) in ranges.items():
+        if not least <= getattr(decoding, name) <= most:
+            return f"{name} must be from {least} to {most}"
+    if len(decoding.logit_bias) > limits.MAX_BIASED_TOKENS:
+        return f"logit_bias may have {limits.MAX_BIASED_TOKENS} tokens at most"
+    if len({token for token, _ in decoding.logit_bias}) < len(decoding.logit_bias):
+        return "logit_bias may name each token only once"
+    if not all(0 <= token < 2**31 and abs(bias) <= limits.MAX_BIAS for token, bias in decoding.logit_bias):
+        return f"logit_bias must give token ids biases from {-limits.MAX_BIAS} to {limits.MAX_BIAS}"
     return ""

@@ -1,6 +1,6 @@
 import { startDrafter } from "../drafters/published.js";
 import { PhoneError } from "../error.js";
-import { demand, isAddress } from "../limits.js";
+import { demand, isAddress, seedsOf } from "../limits.js";
 import { Phone } from "../phone.js";
 import { isSessionId } from "../places.js";
 import { isCount } from "../wire.js";
@@ -113,6 +113,18 @@ class Client {
     const { signal, seed, ...rest } = chat;
     const kept = { ...JSON.parse(JSON.stringify(rest)), seed };
     return new ChatReply(first, signal, { learn: (other) => this.#learn(other), ask: () => this.#ask(kept) });
+  }
+
+  /** That many replies to the chat. A phone has one seat, so taking the next cancels one that is unfinished. */
+  *choices(chat, n) {
+    for (const seed of seedsOf(chat, n)) {
+      const reply = this.chat({ ...chat, seed });
+      try {
+        yield reply;
+      } finally {
+        reply.cancel();
+      }
+    }
   }
 
   /** Goes on with a reply from its `saved`, in this page or a later one. */

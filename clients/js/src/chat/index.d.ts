@@ -72,6 +72,8 @@ export interface Client extends Pick<Phone, "primary" | "trouble" | "prefixes" |
   /** For a later `connect`. */
   readonly knownServers: string[];
   chat(chat: Chat): ChatReply;
+  /** That many replies to the chat, in turn. Taking the next cancels one that is unfinished. */
+  choices(chat: Chat, n: number): Iterable<ChatReply>;
   resume(saved: Saved, options?: { signal?: AbortSignal }): ChatReply;
   /** Waits for the drafter to load, and lets it read the start of the chats to come. Says whether there is one. */
   prepare(start?: Chat): Promise<boolean>;

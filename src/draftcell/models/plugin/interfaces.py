@@ -23,7 +23,7 @@ class BlockingVerifier(ABC):
     cache_tokens: int = 0  # 0 if it has no cache, and can check any session at once
     cache_sequences: int = NO_LIMIT  # the most keys that the cache holds text under, shared parts among them
     max_batch_tokens: int = NO_LIMIT  # sequences, drafted tokens and prefilled tokens together
-    obeys: frozenset[str] = frozenset()  # of `top_p`, `top_k`, `min_tokens` and `grammar`
+    obeys: frozenset[str] = frozenset()  # the fields of `Decoding` that it applies
     patience_s: float = 0.7  # a batch that is overdue by this much makes the server hand its cells over
 
     @abstractmethod

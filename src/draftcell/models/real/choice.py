@@ -1,18 +1,22 @@
 """From logits to a token, in the same way for verifier and drafter."""
 
+import math
 import time
 from collections.abc import Container, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from draftcell.models.memo import Memo
 from draftcell.models.noise import noise
+from draftcell.models.penalties import Logits as Logits
+from draftcell.models.penalties import penalised
 from draftcell.models.real.grammar_steps import Task
 from draftcell.models.real.grammars import STUCK_S, Grammars, Match
 from draftcell.models.real.tokenizer import RealText
+from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import Request
-
-Logits = NDArray[np.floating]
 
 
 class Chooser:
@@ -22,6 +26,7 @@ class Chooser:
         self.grammars = Grammars(text, vocabulary)
         self._end_tokens = [token for token in text.end_tokens if token < vocabulary]
         self._exact = exact
+        self._prompt_tokens = Memo(partial(_distinct_tokens, text), 2 * MAX_SEATS)
         self.matches: dict[bytes, Match] = {}
 
     def choose(
@@ -46,6 +51,11 @@ class Chooser:
             if len(reply) < rules.min_tokens:
                 logits = logits.copy()
                 logits[self._end_tokens] = -np.inf
+            prompt = self._prompt_tokens(request) if rules.repetition_penalty != 1 else ()
+            logits = penalised(logits, rules, prompt, reply)
+            if request.temperature and rules.min_p:
+                least = float(logits.max()) + request.temperature * math.log(rules.min_p)
+                logits = np.where(logits >= least, logits, -np.inf)
             if request.temperature and (rules.top_k or rules.top_p < 1) and logits.max() > -np.inf:
                 least = _least_kept(logits, request.temperature, rules.top_k, rules.top_p)
                 logits = np.where(logits >= least, logits, -np.inf)
@@ -66,6 +76,11 @@ class Chooser:
         if key not in self.matches or self.matches[key].task.grammar != grammar:
             self.matches[key] = Match(self.grammars, Task(grammar, exact=self._exact))
         return self.matches[key]
+
+
+def _distinct_tokens(text: RealText, request: Request) -> NDArray[np.integer]:
+    """Of its whole prompt, however that is cut into blocks."""
+    return np.unique(text.encode(request.text))
 
 
 def _least_kept(logits: Logits, temperature: float, top_k: int, top_p: float) -> float:

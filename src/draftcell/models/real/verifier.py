@@ -90,6 +90,8 @@ class RealVerifier(RequestReader):
         if prompt.highest >= self._model.vocabulary:
             return f"the prompt has token {prompt.highest}, which the tokenizer knows and the model does not"
         rules = request.decoding or Decoding()
+        if any(token >= self._model.vocabulary for token, _ in rules.logit_bias):
+            return f"logit_bias may name only the model's tokens, which are below {self._model.vocabulary}"
         if rules.min_tokens and self.text.stop_strings:
             return "min_tokens is not supported by a model that has stop strings of its own"
         return BAD_GRAMMAR.format("it takes too long to follow") if digest(request) in self._costly else ""

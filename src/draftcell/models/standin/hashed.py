@@ -73,7 +73,8 @@ class HashVerifier(RequestReader):
     patience_s = 0.7
     tokenizer = TOKENIZER
     context_tokens = cache_sequences = NO_LIMIT
-    obeys = frozenset({"top_p", "top_k", "ignore_eos"})  # it is certain of each token, so the first two change nothing
+    # It is certain of each token, so the first three change nothing.
+    obeys = frozenset({"top_p", "top_k", "min_p", "ignore_eos"})
 
     def __init__(self, settings: ModelSettings, clock: Clock, name: str = "") -> None:
         self.max_batch = settings.max_batch
