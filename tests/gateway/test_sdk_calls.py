@@ -104,6 +104,7 @@ async def test_a_stored_response_is_retrieved_and_deleted_by_its_own_caller_alon
 async def test_an_erased_response_cannot_be_retrieved():
     async with reciting("At 9:15.") as (cell, sdk):
         made = await sdk.responses.create(**ASK)
+        assert (await sdk.responses.retrieve(made.id)).output_text == "At 9:15."
         cell.erasures["phone 0"] = (b"an erasure",)
         with pytest.raises(openai.NotFoundError):
             await sdk.responses.retrieve(made.id)
