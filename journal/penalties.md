@@ -15,6 +15,7 @@ In other servers a penalty is a table of counts that a sampler updates. Here a r
 | Five fields | One struct of penalties | An engine lists the fields that it obeys, and the server refuses the others by name |
 | The stand-in refuses biases and penalties | Taking them, as it takes `top_p` | An app that bans a token would seem to work |
 | `n` is that many sessions, with successive seeds, in turn on one phone | Several of the gateway's phones at once | A rider's token has one seat. The phone also quotes its own prompt, so it uploads less. The price is that `n` replies take `n` times as long. |
+| A later choice names the erasures that the first had seen | Asking afresh | It would have put an erased prompt back on the disks |
 | `n` over 1 is refused at a temperature of 0, as in vLLM | `n` equal replies | The gateway's default temperature is 0, where OpenAI's is 1, so an app would not notice that it had asked for no variety |
 
 Drafters that run a model apply the same rules. Those that count n-grams do not, so they will be right less often under a penalty; that was not measured.

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from contextlib import nullcontext
 
 import msgspec
 import openai
@@ -11,6 +12,7 @@ from gateway.test_gateway import CHAT, REPLY, asked, raw, serving, text_of
 
 from draftcell.client import Client, Decoding, Request, RequestError
 from draftcell.protocol import phone as wire
+from draftcell.sessions.erasures import owner
 
 RULES = {"presence_penalty": 1.0, "frequency_penalty": -0.5, "repetition_penalty": 1.2, "min_p": 0.1}
 
@@ -53,6 +55,22 @@ async def test_a_choice_that_fails_fails_the_stream():
             async for _ in await sdk.chat.completions.create(**CHAT, n=2, temperature=1, stream=True):
                 cell.answer, cell.stall_at = lambda ticket: wire.Error(ticket, "unknown_session", "it is gone"), None
         assert len(cell.requests) == 2
+
+
+@pytest.mark.parametrize("erased", ["nobody", "the phone", "the user"])
+@in_loop
+async def test_a_later_choice_does_not_bring_back_a_prompt_that_was_erased(erased):
+    async with serving() as (cell, sdk):
+        cell.stall_at, indexes = 2, set()
+        with nullcontext() if erased == "nobody" else pytest.raises(openai.APIError):
+            async for chunk in await sdk.chat.completions.create(**CHAT, n=2, temperature=1, stream=True, user="ada"):
+                if erased == "the phone":
+                    cell.erasures["phone 0"] = (b"an erasure",)
+                if erased == "the user":
+                    cell.marks[owner("ada")] = b"erased"
+                cell.stall_at = None
+                indexes.add(chunk.choices[0].index)
+        assert (len(cell.requests), indexes) == (2, {0, 1} if erased == "nobody" else {0})
 
 
 @in_loop

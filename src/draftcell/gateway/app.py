@@ -439,7 +439,8 @@ class Gateway:
         async def later() -> AsyncIterator[Reading]:
             """A phone has one seat, so the choices run in turn. Part of the answer is made, so they wait for room."""
             for choice in others:
-                call.replies.append(await self._admitted(asked, choice.request, client, math.inf))
+                request = _unless_erased_since(reply, choice.request)
+                call.replies.append(await self._admitted(asked, request, client, math.inf))
                 yield Reading(call.replies[-1], choice.chat, repeatable=RIDER in http)
 
         # The status is held back until here, so that a refusal is one that the caller's library retries.
@@ -470,9 +471,11 @@ class Gateway:
         if not request.prefix:
             prefix, prompt = client.split(request.prompt, request.secret)
             request = replace(request, prefix=prefix, prompt=prompt)
+        follows_another = request.circle is not None and request.circle.erasures is not None
         while True:
-            erasures = await asked.conversation.confirm_for(client)
-            request = replace(request, circle=request.circle and replace(request.circle, erasures=erasures))
+            if not follows_another:
+                erasures = await asked.conversation.confirm_for(client)
+                request = replace(request, circle=request.circle and replace(request.circle, erasures=erasures))
             wording = self._stations.wording_of(model) if self._stations else model.wording
             if self._stations is not None:
                 self._fit(client, model)
@@ -482,7 +485,7 @@ class Gateway:
                 try:
                     await reply.admission()
                 except RequestError as error:
-                    if error.code == ERASED_SINCE:
+                    if error.code == ERASED_SINCE and not follows_another:
                         await asked.conversation.confirm(asked.conversation.phones | {client})
                     elif str(error) == OVER_CACHE and body.max_tokens is None and request.max_tokens > SHORT_TOKENS:
                         request = replace(request, max_tokens=request.max_tokens // 2)
@@ -518,6 +521,13 @@ async def _send(http: web.Request, answer: Answer, call: Call, streamed: bool) -
         return response
     finally:
         answer.keep()
+
+
+def _unless_erased_since(first: Reply, request: Request) -> Request:
+    """A later choice must not bring its prompt back to a cell that has erased the first."""
+    assert request.circle is not None
+    mark = request.circle.user and dict(first.marks).get(request.circle.user)
+    return replace(request, circle=replace(request.circle, erasures=first.erasures, mark=mark))
 
 
 async def _unseal(conversation: Conversation, shared: Shared | None) -> Shared | None:
