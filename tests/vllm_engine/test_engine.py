@@ -48,7 +48,9 @@ def own(runner, tiny_model):
 def test_every_rule_gives_the_reply_of_the_servers_own_pass_in_a_batch_with_drafts(vllm, own):
     warm = replace(PLAIN, temperature=1.5)
     stop = reply_text(own.text, own.alone(warm).tokens[10:]).replace("\ufffd", " ").split()[1]
-    rules = Decoding(top_p=0.8), Decoding(top_k=3), Decoding(min_tokens=30), Decoding(grammar=json_grammar(SCHEMA))
+    penalties = Decoding(presence_penalty=1, frequency_penalty=1, repetition_penalty=1.5, min_p=0.1, logit_bias={70: 5})
+    grammar = Decoding(grammar=json_grammar(SCHEMA))
+    rules = Decoding(top_p=0.8), Decoding(top_k=3), Decoding(min_tokens=30), penalties, grammar
     requests = [PLAIN, warm, replace(warm, stop=(stop,)), *(replace(warm, decoding=each) for each in rules)]
     expected = {request: own.alone(request) for request in requests}
     assert expected[requests[2]].finish == Finish.STOP_STRING
