@@ -279,6 +279,8 @@ def test_a_deposed_primary_goes_on_without_its_successor_only_in_a_later_epoch()
     sim.faults.go_on_without("s1")
     sim.run_until(sim.serving, 5, "a recovery")
     assert sim.record(0).epoch > epoch
+    # A probe does not repeat its ask in a new epoch, as a phone must, so it cannot ask during the return home.
+    sim.run_until(lambda: sim.serving() and sim.primary() is old, 5, "the cell to return home")
     probe = rider(sim)
     sim.run_for(1)
     start_gone()
