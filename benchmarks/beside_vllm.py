@@ -182,7 +182,10 @@ async def cell(questions: Path, *, corpus: Path | None = None, setup: Setup = Se
     """A cell behind a gateway that does not draft. With a corpus, the server guesses."""
     async with workplace(setup) as (folder, children, ports):
         fleet, port = start_cell(setup, corpus, folder, children, ports), next(ports)
+        servers = list(children.all)
         children.start("gateway", *DRAFTCELL, "gateway", "--fleet", fleet, "--port", port)
+        while corpus and any(each.running and "guessing from" not in each.log.read_text() for each in servers):
+            await asyncio.sleep(0.5)  # a server loads its corpus while it serves
         await measure(port, setup, questions, children.all)
 
 
