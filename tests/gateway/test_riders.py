@@ -11,6 +11,9 @@ import openai
 import pytest
 from client.stub_cell import in_loop
 from gateway.test_gateway import CHAT, REPLY, serving, text_of
+from gateway.test_responses import FLAT
+from gateway.test_thinking import THINKING
+from gateway.test_tools import REPLY as CALLING
 from identity import Signer, provider
 from real_fleet import real_fleet
 
@@ -255,3 +258,22 @@ async def test_a_stranger_keeps_no_connection(path, status):
         async with asyncio.timeout(30):
             assert (await reader.read()).startswith(f"HTTP/1.1 {status}".encode())
         writer.close()
+
+
+@in_loop
+async def test_thinking_and_calls_have_the_same_events_however_the_acks_are_cut(monkeypatch):
+    async def data_of(stream):
+        return [event.to_dict() async for event in await stream]
+
+    monkeypatch.setattr(Words, "piece", lambda self, token: bytes([token]) if token else b"")
+    monkeypatch.setattr(Words, "thinks", True, raising=False)
+    cells, served = for_riders([], reply=[*(THINKING + "Déjà vu. " + CALLING).encode(), 0])
+    async with served as (cell, sdk):
+        cells.append(cell)
+        cell.run = 7
+        first = await data_of(sdk.responses.create(model="any", input="Hi", tools=FLAT, stream=True))
+        cell.run = 1000
+        again = await data_of(sdk.responses.retrieve(first[0]["response"]["id"], stream=True, starting_after=1))
+    output = first[-1]["response"]["output"]
+    assert [item["type"] for item in output] == ["reasoning", "message", "function_call", "function_call"]
+    assert again[:-1] == first[2:-1] and again[-1]["response"]["output"] == output
