@@ -32,7 +32,10 @@ Stop strings do not fit in an id, and OpenAI's Responses API has none, so a resp
 
 ## Repeating a chat
 
-A seed that follows from the `Idempotency-Key` would find the saved reply only while the prompt is the same, and a new notice changes the prompt. So a request may carry a key that names its session in place of its text.
+A seed that follows from the `Idempotency-Key` would find the saved reply only while the prompt is the same, and a new notice changes the prompt. So a request may carry a key, and the cell gives any saved session of that phone which has it.
+
+My first design made the session's id from the key alone, in d0bccd09. Its tests passed, but it was wrong: caches, merges and moves all take an id for its whole request. A retry at the next station, under another notice, got the same id, and a verifier that both cells share could have answered it from the first prompt.
+The id now covers the request as always. The price is a search of the phone's sessions at each such ask, which is charged to it, and was not timed.
 The phone never quotes such a session, since the cell's blocks may be those of the old notice. The reply is read with the new request's tools, so if a notice's tools change in between, a saved call may show as text.
 
 ## Measured

@@ -82,7 +82,7 @@ class Circle(Struct, array_like=True, frozen=True, gc=False):
     erasures: tuple[bytes, ...] | None = None  # for text from a phone's memory: any other erasure of it stops the ask
     user: User | None = None  # whom a gateway asks for. Her erasure takes the session too, but she gains no access.
     mark: bytes | None = None  # as `erasures` is for the phone, but of that user
-    key: Annotated[bytes, Meta(max_length=32)] | None = None  # names the session in place of the request, if it is set
+    key: Annotated[bytes, Meta(max_length=32)] | None = None  # any saved request that has it stands in for this one
 
 
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
@@ -512,18 +512,14 @@ def encode_ask(ask: Ask) -> bytes:
 
 
 def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
-    """The id binds the owner, the request and the model, so a sound engine gives a session one reply.
-
-    A request with a key finds the session that first had it, whatever its own text, which a notice may have changed.
-    """
-    if request.key is not None:
-        return hashlib.sha256(encode((phone, request.key, generation))).digest()[:SESSION_ID_BYTES]
+    """The id binds the owner, the request and the model, so a sound engine gives a session one reply."""
     fields = (phone, request.prompt, request.seed, request.max_tokens, float(request.temperature), request.stop)
     switched = (generation,) if generation else ()
     decoding = () if request.decoding is None else (request.decoding.fields(),)
     circle = () if request.circle is None else (request.circle.secret,)
     user = () if request.user is None else (request.user,)
-    named = fields + request.prefix + switched + decoding + circle + user
+    key = () if request.key is None else ((request.key,),)
+    named = fields + request.prefix + switched + decoding + circle + user + key
     return hashlib.sha256(encode(named)).digest()[:SESSION_ID_BYTES]
 
 

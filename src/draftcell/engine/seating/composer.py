@@ -101,6 +101,8 @@ class Composer:
     def compose(self, phone: str, ask: Ask, charge: Charge) -> Request:
         """Text is charged for as it is looked up, so a request that then fails has paid too."""
         asked = self._unerased(phone, ask.request)
+        if asked.key is not None and (first := self._first_with(asked.key, phone, charge)) is not None:
+            return first.head.request
         stored = dict(self._named().blocks) if isinstance(ask, Compose) else {}
         given = self._blocks(phone, ask, stored, charge) if isinstance(ask, Compose) else ask.request.blocks
         *prefix, prompt = self._noticed([stored.get(block, block) for block in given], charge)
@@ -114,6 +116,13 @@ class Composer:
         sent = len(encode((ask.passages, ask.request.prompt) if isinstance(ask, Compose) else ask.request.blocks))
         charge(max(added - sent, 0) * (STORED_BYTE_S - READ_BYTE_S))  # what was sent was paid for as it came
         return request
+
+    def _first_with(self, key: bytes, phone: str, charge: Charge) -> Session | None:
+        """The phone's session that has that key. Of two whose asks crossed, it is the longer."""
+        saved = self._table.owned_by({owner(phone)})
+        charge(sum(MESSAGE_S + len(each.head.request.text) * READ_BYTE_S for each in saved))
+        keyed = [each for each in saved if each.head.request.key == key and self.owned(phone, each.id)]
+        return max(keyed, key=lambda session: len(session.tokens), default=None)
 
     def _unerased(self, phone: str, request: Request) -> Request:
         """An ask may be slow to arrive, or be sent again, so only the cell can tell that no erasure came first."""
