@@ -28,6 +28,15 @@ Mended since the tables below are [60002026 and 101000490](small-worker-starves.
 
 Of 1,564 fresh seeds from 101000000 at f6f69d26, 10 failed, 3 of them about text. Of 804 from 102000000 at 957b61d8, 6 failed, 4 about text. Of 286 from 103000000 at d74c0086, 2 failed. A seed took about 35 s of one core, so 5,000 need about 50 core-hours.
 
+## A busy worker passes for a late helper
+
+Seed 101000490 of `hub` has a wait of 2.86 s at dbc1ef66 with [the fix for hung standbys](stalling-primary-with-hung-standbys.md). That fix has no part in it, and the last fault was 11 s earlier.
+
+The session was checked by a worker of another server, whose verifier was running batches of 0.2 s, mostly prefill. That worker expected its slice to take 0.07 s, and a poll found it 0.36 s overdue, past the limit of 0.3 s. So it said that it could not help, and the cell gave it up.
+The verifier checked the session 10 ms later. But by then the 700 tokens were being prefilled again elsewhere, which took 2.1 s at 2 ms a token.
+
+It is not fixed. A worker should judge a late slice by the batches of the whole verifier, and not by its own share of them. A fix was not tried, and the seed no longer reaches this state.
+
 ## Left open by 0.5.0
 
 Only the first row is about text. Most of the rest is on hubs whose cache holds a few texts, or whose verifier prefills 500 tokens a second.

@@ -20,7 +20,7 @@ The test hid this from the day it was written. It compared the phones that got t
 
 ## What it cost
 
-The cell goes back after about 5 s, and stays. When the fix was first tried, seed 101000490 of `hub` had a wait of 2.86 s with it, and passed without it. That was not traced, and the fix was held back for a release.
+The cell goes back after about 5 s, and stays. When the fix was first tried, seed 101000490 of `hub` had a wait of 2.86 s with it, and passed without it. The fix was held back for a release, but it had only shifted that run into [another bug](seeds-that-still-fail.md#a-busy-worker-passes-for-a-late-helper).
 
 ## The tests
 
