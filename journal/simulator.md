@@ -89,6 +89,9 @@ every phone must be advancing within 7 s of the last repair, and keep the 2 s fr
 A `chaos` seed draws a fleet of 2 to 6 servers and a storm of faults, which spares only the last copy of an acknowledged token. A fifth of seeds add a fleet under pressure, and a quarter add one
 whose engines are not deterministic. Each also has a fleet named `restores`, which spares nothing: it goes back to old or blank disks and stores, under wrong dates.
 
+Three seeds in ten have a fleet named `zones`: three or four zones of two or three servers, with `losses` of 1 or 2, and often with stations that have no verifier. Whole zones lose power, pause or are cut off, and in a fleet of four a second may go while the first is away.
+Its first 40 fleets, from seed 500000, kept every promise. In the other fleets, storms and pressures whose losses overlap keep room for two, and faults that come one at a time for one.
+
 - **At every step,** each token shown is on its primary's disk and another, and one process at most serves each epoch.
 - **Whoever serves a cell** has all its acknowledged tokens, and no expired or erased session. [The judge](judging-text-from-outside.md) counts true seconds of service, and reads no server's clock.
 - **While one server stays faulty,** every cell serves, or names that server as the one that it awaits and serves within 5 s of its repair.
