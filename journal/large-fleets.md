@@ -1,6 +1,6 @@
 # A thousand stations: reloads, `status` and etcd
 
-All figures are from six cores of a machine with a load of 34 to 89, which stretches them. The fleet has 1,000 servers and 1,134 cells, in a file of about 100 kB.
+All figures are from six cores of a machine with a load of 34 to 89, which stretches them. The fleet has 1,000 servers, and 1,134 cells for a reload or 1,000 for `status`.
 
 ## A reload
 

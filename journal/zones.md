@@ -64,7 +64,8 @@ GPUs that hold no cell fit any group, so a group now has at most an eighth of th
 | 78 simulated fleets of 6 to 16 servers. Zones were edited once or twice, each server reloading at its own moment, during a fault. Then a zone was wiped, paused or cut off. | Every promise held |
 | 149 seeds of `chaos`'s first fleet, with 2 to 4 zones drawn at the start and at each edit | No failure |
 | The storm day with 5 GPUs and 3% of its riders, simulated, with 0.6.0's pool | No text was lost, but 14 cells were dark throughout. That pool is the 32 nearest servers, and theirs had no verifier. |
-| Its first 50 s, with a pool that holds only verifiers. A room was killed, and later a district wiped. | Every promise held, and no cell was dark |
+| The same with 5% of its riders, on an early form of the pool that holds only verifiers | Every promise held, and no cell was dark |
+| A run of 50 s on that pool, in which a room was killed, and later a district wiped | The same |
 
 Each was run once.
 
