@@ -189,9 +189,10 @@ def test_an_upgrade_finds_the_store_dead_before_any_server_says_so(monkeypatch, 
     path.write_text("no database" * 100 if dead else "")
     monkeypatch.setattr(upgrade, "_store_failure", read_store)
     monkeypatch.setattr(upgrade, "current_fleet", lambda _: replace(FLEET, records=RecordSettings(sqlite=str(path))))
-    with pytest.raises(SystemExit):
+    with pytest.raises(SystemExit) as ended:
         upgrade.upgrade(without=["s2"], timeout_s=0.1)
-    assert ("do not restart yet: the record store" in capsys.readouterr().out) == dead
+    said = capsys.readouterr().out + str(ended.value)  # a first look that outlasts the timeout is told only there
+    assert ("do not restart yet: the record store" in said) == dead
 
 
 def test_an_upgrade_says_to_undo_the_drain_of_a_server_that_a_change_of_model_passed_over(monkeypatch, capsys):
