@@ -40,9 +40,11 @@ A disk that fills within a span of a catch-up has sessions of every age in one l
 
 But that text is seldom needed. So a full disk that has text to drop deletes its whole copy once the cell is known to have all of it (`replication/surplus.py`):
 
-- the running primary has said that it does not count on this server;
+- the running primary has said that it does not count on this server, which it says only while a listed standby is in step;
 - the cell is in no doubt, and its record remembers this server;
 - there has been no recovery since this copy was last in step.
+
+At first the primary said so even with no standby. A tester filled one standby's disk, wiped the other's, and erased somebody. The full disk deleted the stopped cell's second copy, and the primary's disk was then the only one.
 
 The server fills again when it has room. The deletion of each span stays, since it still works while the store is down or the cell is in doubt, when this rule does not.
 A disk that has only stalled keeps its copy, since it could not delete either, and would then have all of it to fetch again.

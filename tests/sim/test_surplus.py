@@ -71,6 +71,21 @@ def test_a_full_disk_keeps_its_copy_after_a_recovery():
     assert held_by(sim, "s2") and resumable(sim)
 
 
+def test_a_full_disk_keeps_its_copy_while_only_the_primary_has_another():
+    sim = running(QUIET)
+    ask_and_leave(sim)
+    fill_disk(sim, "s1")
+    sim.run_for(12)
+    start = sim.faults.kill(sim.machines["s2"])
+    sim.run_for(3)
+    sim.call(sim.machines["s1"], lambda: sim.machines["s1"].node.erasures.add(owner("other") + bytes(8)))
+    sim.run_for(15)
+    assert held_by(sim, "s1")
+    start()
+    sim.run_for(15)
+    assert not held_by(sim, "s1") and resumable(sim)
+
+
 def fail_to_read(monkeypatch, sim, name):
     """Its next start finds nothing readable. Returns the cells whose unread files it then gives up."""
     folder, given_up = sim.machines[name].folder, []

@@ -444,7 +444,12 @@ class Primary:
         return list(map(self.stand_in.read, self.membership.binding))
 
     def may_count_on(self, name: str) -> bool:
-        """A record that has landed or may yet land names that server, or the next one could."""
+        """A record that has landed or may yet land names that server, or the next one could.
+
+        While no listed standby is in step, any server may hold the only copy besides this one's.
+        """
+        if not (self.serving(self._context.clock.time()) and self._backed()):
+            return True
         follower = self.in_sync.followers.get(name)
         fed = follower is not None and (follower.fed or follower.stage >= Stage.FILLED)
         records = map(self._context.cover.read, self.membership.possible)
