@@ -46,6 +46,8 @@ But that text is seldom needed. So a full disk that has text to drop deletes its
 
 At first the primary said so even with no standby. A tester filled one standby's disk, wiped the other's, and erased somebody. The full disk deleted the stopped cell's second copy, and the primary's disk was then the only one.
 
+On real processes the rule also often failed to apply. A server whose disk had stalled for over 2 s ignored the primary's new call altogether, so it thought that its old stream still ran, and never counted itself a spare. That was the stream that never ended. The simulator's call always came just under the 2 s. Any new call now ends the old stream.
+
 The server fills again when it has room. The deletion of each span stays, since it still works while the store is down or the cell is in doubt, when this rule does not.
 A disk that has only stalled keeps its copy, since it could not delete either, and would then have all of it to fetch again.
 

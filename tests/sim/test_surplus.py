@@ -60,6 +60,19 @@ def test_a_full_disk_drops_its_copy_for_an_erasure_and_fills_again(servers, name
     assert held_by(sim, name) and resumable(sim)
 
 
+def test_a_full_disk_drops_its_copy_although_it_was_slow_to_hear_that_its_stream_had_ended():
+    sim = running(QUIET)
+    ask_and_leave(sim)
+    fill_disk(sim, "s1")
+    sim.run_for(1.5)
+    wake = sim.faults.inject_into("pause", [sim.machines["s1"]])
+    sim.run_for(2)
+    wake()
+    erase_somebody_else(sim)
+    sim.run_for(12)
+    assert not held_by(sim, "s1") and resumable(sim)
+
+
 def test_a_full_disk_keeps_its_copy_after_a_recovery():
     sim = running(QUIET)
     ask_and_leave(sim)

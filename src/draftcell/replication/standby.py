@@ -83,6 +83,8 @@ class Standby:
             return
         if isinstance(message, peer.Lead):
             self._needed = message.needed
+            if attempt > self._following:  # the last stream is over, even if this server cannot join the next
+                self._following, self._seq, self.in_step = attempt, None, False
         stalled_s = copy.stalled_s(self._context.clock.time())
         if (stalled_s > peer.STALLED_S and self._needed) or self._context.emptied():
             self._give(sender, message, attempt)
@@ -90,8 +92,6 @@ class Standby:
         if stalled_s > GIVE_UP_S or (isinstance(message, peer.Lead) and message.unhurried and self._context.yields()):
             return
         if isinstance(message, peer.Lead):
-            if attempt > self._following:
-                self._following, self._seq, self.in_step = attempt, None, False
             self._reply(sender, [], peer.Join(message.cell, *attempt, self._context.condition()))
         elif attempt != self._following or not self._take(sender, message):
             self._seq, self.in_step = None, False
@@ -111,8 +111,6 @@ class Standby:
         """
         context, table = self._context, self._copy.table
         if isinstance(message, peer.Lead):
-            if attempt > self._following:
-                self._following, self._seq, self.in_step = attempt, None, False
             condition = context.condition()
             stalled = replace(condition, healthy=False, lag_s=max(condition.lag_s, GIVE_UP_S))  # so it is sent nothing
             context.send(sender.name, peer.Join(message.cell, *attempt, stalled))
