@@ -73,3 +73,4 @@ Each was run once.
 
 - A lone server beside a few large zones is a standby for every cell: 200 of them beside two zones of 100. That follows from using every zone, so the manual asks for zones of like size.
 - With fewer than eight zones, a lost one takes two or more of a cell's candidates. A recovery can leave out only one, so a power cut during that loss needs an operator.
+- With three zones the reserve is in the primary's. If both standbys fail together, acks rest on those two alone until others are listed, which took 1.6 s in the simulator. A tester lost that zone just then, on real processes: the cell stopped, and three acknowledged tokens were lost. Holding acks for another zone instead would put the 2 s at the mercy of a catch-up, so the manual now states the limit.
