@@ -2,7 +2,7 @@
 
 Each check is made by a model that wrote none of the code, against [the list of promises](../tests/independent/promises.md). Every node is its own process on one machine.
 
-There have been nineteen checks, and [the eighteenth](#the-eighteenth-check) is the fullest of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
+There have been twenty checks, and [the eighteenth](#the-eighteenth-check) is the fullest of this release. A bug's file that names "the last check" means the second. The third found 37 of the 60 rows broken, the fourth 19, the fifth 13, the sixth 11, the seventh 16 and the eighth 11. Each came after fixes, and they did not all try the same cases.
 
 The eighth check ran at 0b6d48c, and lasted about 30 minutes. In its runs under load no token was wrong or lost. Three things broke a promise about text, each under rare faults:
 [one bad byte](bugs/one-bad-byte-costs-a-folder.md) still cost a whole folder in a cell that had been through 258 power cuts, [a copy with a bad page](bugs/one-bad-byte-costs-a-folder.md) brought back an erased rider, and [old disks](bugs/record-without-a-mark.md) brought back an expired reply.
@@ -10,6 +10,27 @@ The other broken rows are waits, a stop, a share that came late and a slow SIGTE
 The first two were fixed after it, and their scripts then passed. So was [a wait after a drain](bugs/last-verdict-lost-in-a-handover.md#a-long-verdict-that-is-lost).
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
+
+## The twentieth check
+
+It took about twenty minutes at 9d4eb4f2, and tried only the rules for saved text that had changed since 0.6.0. The later storms had its two fixes. Other work overloaded the machine, so it judged text and no times.
+Its power cuts dropped or tore unsynced writes. Full and unreadable disks were made by a preloaded library. The later release was the same source with another version number.
+
+| Rule | Runs | Verdict |
+| --- | --- | --- |
+| A full disk deletes its copy only if the cell has all of it | A standby's disk fills, the other's is wiped, and somebody is erased | **Broken**: [it deleted a stopped cell's second copy](bugs/full-disk-keeps-expired-text.md#the-whole-copy-goes). Fixed. |
+| It does delete it then | A standby's disk fills, and it hears late of its primary's next call | **Broken**: [the erased text stayed](bugs/full-disk-keeps-expired-text.md#the-whole-copy-goes). Fixed. |
+| Unreadable files go if the cell was served all along, and stay through a recovery and a restart | One of each | Held |
+| A cell survives a zone's loss | Two storms on ten servers: 17 zones lost, 59 disks wiped, 7 edits of zones under load, 40,861 tokens, 1,112 replies read again | Held. These waited until each cell's copies were spread. |
+| The same, just after both standbys crash | One run | **Broken** as the manual had it: [the cell stopped, and lost three tokens](zones.md#what-is-left). The manual now states that limit. |
+| Side-by-side syncs | Two storms: 19 power cuts or pairs of them, 52 files with unsynced writes, 30,634 tokens | No token was lost or wrong. The first gave each last resume only 0.15 s, and some got no answer in that. The second allowed 1 s, and all 530 were answered. |
+| An erasure takes a gateway's labelled requests | Two storms: 1,173 replies, 23 erasures, 19 faults | Held. No file kept their text, 216 erased responses were gone, and 204 others were kept. |
+| A late erasure spares later replies | One run, with a phone's reply and a labelled one under way | Held, also through a kill of all servers. The gateway dropped its own stored copy of a later response, which the cell kept. |
+| Servers that miss an upgrade stop | Two of five | Held |
+| Only an edit removes a server | Four earlier reproducers | Held |
+| A restarted Python app gets the text that it showed | 822 repeats at any of three cells, with a wavering engine, 13 faults and 13 erasures | Held. With `remember=False`, 33 of 73 repeats changed. |
+
+It did not check the JavaScript client, hubs, site disks, rival editions, an idle seat's stamps, a primary that is replaced while it spares a reply, or any other promise.
 
 ## The nineteenth check
 
