@@ -49,7 +49,7 @@ def measure(
         exact = conforms(settings, seed, prompt_tokens, reply_tokens)
     fingerprint, costs = asyncio.run(_costs(settings))
     print(f"# {' '.join(fingerprint.split())}")
-    print("# Its replies are exact." if exact else "# Its replies are NOT exact, so it needs model.exact = false.")
+    print("# It passed the trials for exact replies." if exact else "# It is NOT exact, and needs model.exact = false.")
     print(costs, end="")
     sys.exit(not exact)
 
