@@ -7,9 +7,9 @@
     taskset -c 0-5 python benchmarks/beside_vllm.py cell questions.txt --corpus corpus.jsonl
 
 Put the `vllm` command on PATH. The engine has a thread on every core but one, as `vllm serve` chooses for itself, and
-the riders and all other processes share those cores. So does the cell's standby, with a second vLLM that checks nothing
-but prefills what a failover would need. With `--standby-cores N` it has the last N to itself, as on a second machine,
-and `vllm serve` leaves those unused.
+the riders and all other processes share those cores. A cell also needs a standby, whose vLLM checks nothing but
+prefills what a failover would need. It has the second half of the cores, as on a second machine, and `vllm serve`
+leaves those unused. With `--standby-cores 0` both engines share all of them.
 Riders ask without pause, and never one of the corpus's questions. With `--replies FILE`, each run adds its whole
 replies to that file, and counts those that differ from an earlier run's.
 """
@@ -51,9 +51,12 @@ app = cyclopts.App(help=__doc__)
 @dataclass
 class Setup:
     model: str = "HuggingFaceTB/SmolLM2-135M-Instruct"
-    vllm_arg: Annotated[tuple[str, ...], cyclopts.Parameter(allow_leading_hyphen=True)] = ("--dtype=float32",)
+    vllm_arg: Annotated[tuple[str, ...], cyclopts.Parameter(allow_leading_hyphen=True)] = (
+        "--dtype=float32",
+        "--enforce-eager",
+    )
     inexact: bool = False
-    standby_cores: int = 0
+    standby_cores: int = len(CORES) // 2
     riders: Annotated[tuple[int, ...], cyclopts.Parameter(consume_multiple=True)] = (1, 8, 64)
     temperature: float = 0.0
     seconds: float = 15.0
