@@ -57,3 +57,36 @@ On a CPU, compiling took a start from 25 s to 140 s or more, and a second start 
 The tests' environment leaves out triton, OpenCV and compiled bytecode, which took its install from 217 s to 80.
 
 Tiny Gemma 2 and Mistral models with sliding windows, and Qwen3 on two tensor-parallel workers, gave the replies of the server's own pass under drafts. Those were run once, and are not among the tests.
+
+## Beside `vllm serve`
+
+The goals were 0.9 times its tokens a second with no drafts, and with the server's guesses twice for one rider and no loss at 64. **Only the one rider's goal was met, and 0.9 only at eight riders.**
+
+`benchmarks/beside_vllm.py --seconds 8` ran in fp32 without compiling, with two threads on three cores. The cell ran with `--inexact`, which in fp32 on a CPU only skips the trial at the start.
+Riders asked the opening questions of the Schema-Guided Dialogue data set. The corpus had 66,605 tokens, from a bf16 run on 800 other questions. The machine's other cores had a load of 19 to 80, and a step is bound by memory, so runs differ widely.
+
+| In the order run | 1 rider | 8 | 64 |
+| --- | --- | --- | --- |
+| Cell | 20.2 | 102.5 | 286 |
+| `vllm serve` | 22.8 | 119.9 | 336 |
+| Cell, with OpenMP's usual spin of 300,000 in place of 10,000 | 18.1 | 103.8 | 239 |
+| The same with a corpus, which was still loading for most of the run | 19.4 | 98.2 | 257 |
+| Cell | 17.0 | 98.8 | Cut short |
+| Cell with guesses | 60.0 | 156.0 | 244 |
+| `vllm serve` | 13.1 | 88.5 | 328 |
+| `vllm serve` | 20.6 | 112.1 | 351 |
+| Cell | 17.9 | 102.5 | 262 |
+| Cell, with its threads pinned | 16.9 | 129.8 | 195 |
+| The same with guesses | 67.1 | 213.9 | 303 |
+| `vllm serve` | 25.0 | 103.0 | 368 |
+| Cell | 16.9 | 101.8 | 239 |
+| Cell with guesses | 57.4 | 172.5 | 312 |
+| Cell | 18.2 | 97.0 | 244 |
+| The medians' ratio, with no drafts | 0.82 | 0.95 | 0.74 |
+| With guesses | 2.7 | 1.5 | 0.81 |
+
+Each run's whole replies were compared with those of earlier runs, and 0 of 207 differed.
+
+- **One rider.** In a trace of one run, vLLM was busy 95% of the time, so the server costs about 3 ms a token. A profile put about 3% of a pass in our part of vLLM's worker, and most in its matrix products. The rest of the gap is not explained. Spinning and pinning were wrong guesses, each tried alone.
+- **64 riders.** In that trace the standby prefilled nearly every token again, for a failover, and the primary's vLLM was idle for part of the time. That is the likely cause, and `vllm serve` has no such cost. Blocks of 128 tokens in place of 32 changed nothing: at best 215 ms of CPU a pass for 220.
+- **Both engines on the same six cores,** compiled, gave 19.5, 84 and 44. Each slowed the other, and the cell changed its primary four times in 40 s.
