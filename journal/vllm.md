@@ -54,7 +54,7 @@ This is from reading vLLM's source.
 ## Starting
 
 On a CPU, compiling took a start from 25 s to 140 s or more, and a second start was no quicker. So it is off there by default. Preloading Intel's OpenMP, as vLLM advises, gained nothing: 37 ms a step for 34, and 106 for 107 with 64 rows.
-The tests' environment leaves out triton, OpenCV and compiled bytecode, which took its install from 217 s to 80.
+The tests' environment leaves out triton, OpenCV and compiled bytecode, and installs in 80 s with pip's cache warm. The whole of it took 217 s from an empty cache.
 
 Tiny Gemma 2 and Mistral models with sliding windows, and Qwen3 on two tensor-parallel workers, gave the replies of the server's own pass under drafts. Those were run once, and are not among the tests.
 
