@@ -178,6 +178,9 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 
 ## Measuring
 
+- [Where the time goes](where-the-time-goes.md)
+- [Two costs of the bench that passed for the product's](bench-not-the-limit.md)
+- [Planning a fleet's verifiers](planning-a-fleet.md)
 - [The stand-ins' exact rules](stand-ins.md)
 - [Where real runs fell short of the simulator](punctual-clock.md)
 - [The CPU of the simulated phones](phones-cpu.md)
