@@ -13,7 +13,7 @@ A row is judged only by what that check's runs showed. So "held" does not close 
 
 ## The twentieth check
 
-It took about twenty minutes at 9d4eb4f2, and tried only the rules for saved text that had changed since 0.6.0. The later storms had its two fixes. Other work overloaded the machine, so it judged text and no times.
+It took about 25 minutes at 9d4eb4f2, and tried only the rules for saved text that had changed since 0.6.0. The later storms had its two fixes. Other work overloaded the machine, so it judged text and no times.
 Its power cuts dropped or tore unsynced writes. Full and unreadable disks were made by a preloaded library. The later release was the same source with another version number.
 
 | Rule | Runs | Verdict |
@@ -29,8 +29,9 @@ Its power cuts dropped or tore unsynced writes. Full and unreadable disks were m
 | Servers that miss an upgrade stop | Two of five | Held |
 | Only an edit removes a server | Four earlier reproducers | Held |
 | A restarted Python app gets the text that it showed | 822 repeats at any of three cells, with a wavering engine, 13 faults and 13 erasures | Held. With `remember=False`, 33 of 73 repeats changed. |
+| So does a JavaScript one, in Node.js | 225 such repeats, with 3 faults | Held. With `storage: null`, 13 of 32 changed. |
 
-It did not check the JavaScript client, hubs, site disks, rival editions, an idle seat's stamps, a primary that is replaced while it spares a reply, or any other promise.
+It did not check browsers, hubs, site disks, rival editions, an idle seat's stamps, a primary that is replaced while it spares a reply, or any other promise.
 
 ## The nineteenth check
 
