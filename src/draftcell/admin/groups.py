@@ -88,7 +88,8 @@ def _scarce_verifiers(fleet: Fleet, cell: CellSettings) -> set[str]:
     candidates = fleet.candidates(cell)
     if not any(fleet.model_of(name).absent for name in candidates):
         return set()
-    return {*candidates, *(pool(fleet.ring, cell.home) if fleet.lend else ())}.intersection(fleet.verifiers())
+    nearby = pool(fleet.ring, cell.home, fleet.has_verifier) if fleet.lend else []
+    return {*filter(fleet.has_verifier, candidates), *nearby}
 
 
 def near(fleet: Fleet, name: str) -> list[ServerSettings]:

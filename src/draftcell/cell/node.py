@@ -117,6 +117,7 @@ class Node:
         parts = cost, loop, prefill, lender, self._listener, (stalls := Stalls(clock)), Shortage(stalls)
         self.resources = Resources(fleet, network, verifier, *parts, model or fleet.model_of(name))
         self.resources.fingerprints, self.resources.workers = self._peers.fingerprints, self._peers.workers
+        loop.absent = self.resources.model.absent
         self._piloted = False  # its model has been a pilot's
         self.resources.disk_only = name not in fleet.ring
         self._reminders = Reminders(self.resources, self._send)

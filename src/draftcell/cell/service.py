@@ -5,7 +5,7 @@ from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from math import inf
 from statistics import median
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from draftcell.cell.handover import evidence, rule
 from draftcell.cell.handover.handover import Handover
@@ -63,6 +63,14 @@ PACKED_BATCHES = 1.5  # sessions, in full batches, from which borrowing pays
 def _load(helper: Helper) -> Load:
     speed = helper.stock.speed
     return Load(slots(speed), speed.batch_s, helper.sessions, round(helper.round_s * speed.turns_s))
+
+
+class Layout(NamedTuple):
+    """What one edition of the fleet file says of a cell's neighbourhood."""
+
+    fleet: Fleet
+    verifiers: list[str]  # the servers that may check its sessions
+    homes: set[str]  # of the other cells
 
 
 @dataclass
@@ -149,6 +157,7 @@ class Service:
         self._resources = resources
         self._links = links
         self._began_at = clock.time()
+        self._known_layout: Layout | None = None
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
         )
@@ -157,7 +166,7 @@ class Service:
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
-        self.helpers = Helpers(context, primary.epoch)
+        self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
         placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
         outbox = Outbox(primary, clock, self._next_batch_at)
         self.guard = Guard(placement, self.helpers, self._surroundings)
@@ -386,14 +395,13 @@ class Service:
         fleet, loop, me = self._resources.fleet, self._resources.loop, self._context.me.name
         record = self.primary.membership.record
         standbys = self.primary.heirs if record.site else [member.name for member in record.standbys]
-        home = self._context.candidates[0]  # by the fleet file as it is now
-        nearby = pool(fleet.ring, home) if fleet.lend else []
-        lenders = [name for name in dict.fromkeys((*nearby, *standbys)) if name != me and fleet.lend]
+        able = [name for name in standbys if fleet.has_verifier(name)]
+        lenders = [name for name in dict.fromkeys((*self._nearby(), *able)) if name != me] if fleet.lend else []
         others_s = [other.placement.recovery_s for other in loop.schedulers if other is not self.scheduler]
         own = self._resources.lender.summary(self._context.cell, self._resources.checked(), self._resources.draining)
         own.starting = self._resources.starting()
         most = capacity.sessions(self._resources.cost, after_loss=True)
-        homes = [cell.home for cell in fleet.cells if cell.id != self._context.cell]
+        homes = self._layout().homes
         reserve, on_site = record.reserve is not None, record.site[:1] == (me,)
         tokens_s = self.goodput_tokens_s() / max(self.scheduler.running, 1)
         strained, shut = self._resources.cost.cpu.strain > 1 / 2, self.scheduler.meter.out_of_turns
@@ -412,8 +420,19 @@ class Service:
         return fleet.phone_url(server) if (server := fleet.server(name or self._context.me.name)) else None
 
     def _nearby(self) -> list[str]:
+        return self._layout().verifiers
+
+    def _layout(self) -> Layout:
+        """By the fleet file as it is now. Reading that takes a walk over the whole fleet, so the answer is kept."""
         fleet, candidates = self._resources.fleet, self._context.candidates
-        return pool(fleet.ring, candidates[0]) if fleet.lend else candidates
+        if self._known_layout is None or self._known_layout.fleet is not fleet:
+            if fleet.lend:
+                verifiers = pool(fleet.ring, candidates[0], fleet.has_verifier)
+            else:
+                verifiers = [name for name in candidates if fleet.has_verifier(name)]
+            homes = {cell.home for cell in fleet.cells if cell.id != self._context.cell}
+            self._known_layout = Layout(fleet, verifiers, homes)
+        return self._known_layout
 
     def _shape(self) -> tuple[float, int, bool]:
         """A site that is alone keeps no room for a loss, since it could neither inherit a cell nor hand one on."""

@@ -24,6 +24,7 @@ class BatchLoop:
     def __init__(self, planner: BatchPlanner, runner: BatchRunner, lender: Lender, cpu: CpuCost, clock: Clock) -> None:
         self.schedulers: list[CellScheduler] = []
         self.runner = runner
+        self.absent = False  # this server has no verifier, so it plans no batches
         self.read_phones: Callable[[], object] = lambda: None  # for a process that lets their messages gather
         self._planner = planner
         self._lender = lender
@@ -64,7 +65,7 @@ class BatchLoop:
 
     def wake(self) -> None:
         """There may be work for an idle verifier."""
-        if self._catching_up or not self.runner.idle or self.paused(now := self._clock.time()):
+        if self.absent or self._catching_up or not self.runner.idle or self.paused(now := self._clock.time()):
             return
         if self._cpu.rest_s and now < self.runner.rested_at + TICK_S:
             return  # it has just looked, and its sessions are resting

@@ -1,5 +1,6 @@
 """All that a review knows of one cell's pool, as plain values."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import compress
@@ -29,7 +30,7 @@ class Surroundings:
 
     standbys: list[str]  # that could take it over. With none, it admits by its own capacity alone.
     lenders: list[str]  # the servers that may check its sessions, if any
-    homes: list[str]  # of the other cells
+    homes: Container[str]  # of the other cells
     others_s: list[float]  # the failovers of the other cells that this server leads, which would be lost with it
     own: Stock  # this server's verifier
     tokens_s: float  # that a reply usually gains
@@ -105,7 +106,7 @@ class Snapshot:
         exposed = self.caches and len(self.cell.lenders) > 2
         return any(not (exposed and too_slow_to_lose(speed)) for speed in compress(self.speeds, self.lenders))
 
-    def named(self, names: list[str]) -> Flags:
+    def named(self, names: Container[str]) -> Flags:
         return np.array([False, *(name in names for name in self.names)])
 
     def overload_s(self, sessions: Floats) -> Floats:

@@ -74,8 +74,8 @@ class Guard:
         """Move text for a planned handover, and say whether it could be made now. Ask until it is made."""
         self._helpers.changed |= successor != self._successor
         self._successor, self._wanted_at = successor, now
-        placement, helper = self._placement, self._helpers.named(successor)  # with no engine, it takes no text
-        moving = placement.texts and placement.prefill.needed and (helper.engine or not helper.staying)
+        placement = self._placement
+        moving = placement.texts and placement.prefill.needed and self._helpers.has_verifier(successor)
         return not moving or self._ready(now)
 
     def shut(self, now: float, more: int = 0) -> bool:
@@ -266,7 +266,7 @@ class Guard:
             helpers.planned = True
             return
         hosts = [helpers.numbered[number].name for number in set(placement.host[placement.host > HOME].tolist())]
-        helpers.follow([*around.standbys, *around.lenders, *hosts], now)
+        helpers.follow([*filter(helpers.has_verifier, around.standbys), *around.lenders, *hosts], now)
         if not helpers.heard_all(now) and (placement.away or not placement.texts) and (around.lenders or hosts):
             return
         helpers.changed = placement.homeless = False
@@ -304,7 +304,8 @@ class Guard:
         self._claim(survey, plan, now)
         offering = pool.staying & ~pool.may_host & (pool.room > pool.kept) & (pool.overload_s(pool.sessions) == 0)
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
-        unheard = not set(pool.cell.standbys) <= set(pool.names)  # it may still be the warmer, and this server deaf
+        standbys = set(filter(self._helpers.has_verifier, pool.cell.standbys))
+        unheard = not standbys <= set(pool.names)  # it may still be the warmer, and this server deaf
         for row, helper in enumerate(survey.helpers, start=1):
             cold = bool(plan.slow[row]) or (helper.cold and unheard)
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None

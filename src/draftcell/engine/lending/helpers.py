@@ -5,7 +5,7 @@ or a new primary needs no repair of its own. Helpers with nothing to do share a 
 Neighbours fail together, so when one falls silent all are polled, and a second loss is noticed with the first.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import inf
 
 import numpy as np
@@ -22,7 +22,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
 
-POOL = 32  # servers
+POOL = 32  # verifiers
 MISSED = 1 / 8
 CALM_POLLS_S = 16
 QUICK_POLL_S = HEARTBEAT_S / 2  # while a phone waits for the helper's prefill
@@ -30,10 +30,16 @@ NOTHING = -NO_LIMIT
 NO_STOCK = Stock(0, 0, {}, Speed(HEARTBEAT_S), working=False)
 
 
-def pool(servers: list[str], home: str) -> list[str]:
-    """The servers nearest to a cell's home in the ring. Whoever inherits the cell then finds what they hold."""
-    at, nearest = servers.index(home), (step * side for step in range(POOL) for side in (1, -1))
-    return list(dict.fromkeys(servers[(at + step) % len(servers)] for step in nearest))[:POOL]
+def pool(servers: list[str], home: str, has_verifier: Callable[[str], bool] = bool) -> list[str]:
+    """The verifiers nearest to a cell's home in the ring. Whoever inherits the cell then finds what they hold."""
+    at, found = servers.index(home), dict[str, None]()
+    for step in range(len(servers)):
+        for name in servers[(at + step) % len(servers)], servers[at - step]:
+            if len(found) == POOL:
+                return list(found)
+            if has_verifier(name):
+                found[name] = None
+    return list(found)
 
 
 class Helper:
@@ -130,8 +136,9 @@ class Helper:
 class Helpers:
     """Owns one epoch's helpers, polls them, and notices those that fall silent."""
 
-    def __init__(self, context: Context, epoch: int) -> None:
+    def __init__(self, context: Context, epoch: int, has_verifier: Callable[[str], bool] = bool) -> None:
         self.me = context.me.name
+        self.has_verifier = has_verifier  # by the fleet file
         self.all: dict[str, Helper] = {}
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone

@@ -24,7 +24,8 @@ class Ahead:
         self._texts: dict[Request, tuple[CachedText | None, float]] = {}  # None while the verifier looks it over
 
     def add(self, request: Request, rank: Rank, now: float) -> None:
-        if self._verifier.cache_tokens and request not in self._texts:
+        has_engine = bool(self._verifier.fingerprint)
+        if has_engine and self._verifier.cache_tokens and request not in self._texts:
             self._texts[request] = None, now
             self._verifier.vet(request.laid_out(), partial(self._open, request, rank, now))
 
