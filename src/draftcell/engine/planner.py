@@ -40,7 +40,7 @@ class Batch:
 
 
 def _jobs_of(guests: list[Guests]) -> list[Job]:
-    return [loan[1] for group in guests for loan in group.loans if loan is not None]
+    return [job for group in guests for job in group.jobs().values()]
 
 
 class BatchPlanner:
@@ -74,6 +74,9 @@ class BatchPlanner:
         if len(jobs) > prefills and not recovering:
             self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
         guests += lender.take_offered(space)
+        if recovering:
+            lender.end_runs()
+        guests += lender.take_runs(space)
         jobs += _jobs_of(guests)
         if not jobs and not queued and prefill.needed and not cost.cpu.rest_s:
             jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.unhurried_s(now)), space.slots, space)

@@ -251,6 +251,8 @@ class CellScheduler:
                 position -= ran
                 tokens = [*job.tokens[position:], *tokens]
                 ran = len(tokens) - 1
+            elif tokens and not job.draft:  # a helper may have run on with it
+                ran = len(tokens) - 1
             if not tokens:
                 empty.append((seat, job))
                 continue

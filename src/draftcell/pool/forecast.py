@@ -20,6 +20,7 @@ MARGIN = 0.8  # of any estimate, that is counted on
 STEPS = 5  # at which a turn waits for the process: its draft, its batch, its verdict, its write and its ack
 ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
+RUN_S = 0.2  # for which a helper may go on with a loan before it answers
 LEAST_HOSTING_S = 0.45  # with less, early turns and copies take much of a helper's time
 SHUT_HOSTING_S = LEAST_HOSTING_S / 2  # which is worth it only to a cell that would otherwise admit nobody
 
@@ -76,6 +77,11 @@ def hosting(host: Speed, heir: Speed, round_s: float = 0.0, least_s: float = LEA
     left_s = max(hosting_slack_s(host, heir), least_s)
     after_s = max(MARGIN * left_s / 2.5, min(round_s, ROUND_S) - 2 * host.batch_s)
     return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
+
+
+def runs_on(helper: Speed) -> bool:
+    """Whether its batches are so short that a run has several. It then writes faster than drafts and loans would."""
+    return 4 * helper.batch_s <= RUN_S
 
 
 def loan_s(helper: Speed, round_trip_s: float, guests: float, round_s: float = 0.0) -> float:

@@ -124,6 +124,7 @@ class Borrow(Message):
     waited_s: Seconds = 0.0  # the longest of their waits
     bidding: bool = False  # they are not due yet
     foreign: bool = False  # the borrower has another engine, so they are checked even without lending
+    run_s: Rate = 0.0  # for which those with no draft may go on in later batches, if these have slots to spare
 
 
 class Lent(Message):

@@ -30,6 +30,7 @@ SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # so that even a failed loan seldom eats into the reserve
 FEW_SEATS = 4  # are planned for at once, since two plans at the usual pace would take half of a short reply
 SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, which varies
+OUTRUN_TOKENS = 2  # that a helper's run added to a turn. A draft would end the runs, and gain less than they do.
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
 
 
@@ -182,18 +183,19 @@ class Flow(Controller):
         bidder.served(now, self._picked_in[seat], outcome.checked, outcome.gained, outcome.guessed)
         if bidder.overdue_s > STOPPED_S and self._timed[seat]:
             self.estimates.forget_drafter(seat)  # or it would go on giving up turns to wait for its drafts
-        order = self._order(seat, now, outcome.held, outcome.remaining)
+        outrun = outcome.ran >= OUTRUN_TOKENS and not self.cost.cpu.run_s
+        order = self._order(seat, now, outcome.held, outcome.remaining, outrun)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
             self._grants.matched(seat, bidder.plan.profit)
         return order
 
-    def _order(self, seat: int, now: float, held: int, remaining: int) -> Order:
+    def _order(self, seat: int, now: float, held: int, remaining: int, outrun: bool = False) -> Order:
         bidder, uploads = self.bidders[seat], self.uploads
         if seat in uploads.pending and self._timed[seat]:
             uploads.settle(seat, now, bidder.unsent(now))
         slow = bidder.plan.slow
         may_draft = uploads.may_order(seat, now) if slow else seat not in uploads.pending
-        order = bidder.give_order(now, held, remaining, may_draft)
+        order = bidder.give_order(now, held, remaining, may_draft and not outrun)
         if slow:
             uploads.ordered(seat, bidder.wanted - held, now)
         if self._grants.on and (order.send_at or seat not in uploads.pending):

@@ -14,12 +14,13 @@ import numpy as np
 
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
+from draftcell.control.flow.policy import FREE_SLOT
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
-from draftcell.pool.forecast import ROUND_S, Loss, hosting, slack_s, slots
+from draftcell.pool.forecast import ROUND_S, RUN_S, Loss, hosting, runs_on, slack_s, slots
 from draftcell.protocol.lending import Borrow, Lent, Loan, Need, Offer
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.phone import Finish
@@ -47,7 +48,7 @@ class Out:
     turns: list[Turn]
     hashes: list[int]  # of the replies as they were sent
     engine: int  # of their sessions
-    sent_at: float
+    overdue_at: float  # from when its helper is polled, to see whether it is still there
     until: float
     due: bool
     answered: int = 0
@@ -75,7 +76,7 @@ class Borrower:
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
                 self._settle(self._out.pop(serial), slice(None), [], {})
             elif out.due:  # a slow answer may mean that it is lost
-                lender.poll_at = min(lender.poll_at, max(out.sent_at, lender.polled_at) + HEARTBEAT_S)
+                lender.poll_at = min(lender.poll_at, max(out.overdue_at, lender.polled_at + HEARTBEAT_S))
         if now >= self._ask_at:
             self._ask_at = now + REFRESH_EVERY_S
             hosts = {helper.name for helper in self._helpers.all.values() if helper.may_host}
@@ -155,18 +156,38 @@ class Borrower:
         waits_s, allowed = scheduler.deadlines.counted_s(now) if offer is None else None, ~placement.barred(helper)
         room.seats = allowed if room.seats is None else allowed & room.seats
         # The process may have been paused since `now`, and deposed meanwhile.
-        if scheduler.serving(self._context.clock.time()) and (turns := scheduler.take(now, room)):
-            seats, loans = [seat.number for seat, _ in turns], []
-            for seat, (_, job) in zip(seats, turns, strict=True):
-                excerpt = helper.excerpt(seat, placement.texts[seat])
-                loans.append(Loan(excerpt, job.draft, job.parents[: len(job.draft)]))
-            self._serial += 1
-            hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
-            self._out[self._serial] = Out(helper, turns, hashes, helper.engine, now, until, offer is None)
-            borrow = Borrow(self._context.cell, self._serial, offer.sent_at if offer else None, loans)
-            borrow.waited_s = 0.0 if waits_s is None else float(waits_s[seats].max())
-            borrow.bidding, borrow.foreign = not room.due, helper.engine != placement.prefill.engine
-            self._context.send(helper.name, borrow)
+        if not scheduler.serving(self._context.clock.time()):
+            return
+        turns, at_once, running = scheduler.take(now, room), list[Turn](), list[Turn]()
+        may_run = offer is None and self._may_run(helper)
+        for turn in turns:
+            waited_for = placement.unserved[turn[0].number] or not turn[1].position
+            (running if may_run and not waited_for else at_once).append(turn)
+        for some, run_s in (at_once, 0.0), (running, RUN_S):
+            if some:
+                borrow = self._borrow(helper, some, run_s, now, offer)
+                borrow.waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in some]].max())
+                borrow.bidding = not room.due
+                self._context.send(helper.name, borrow)
+
+    def _may_run(self, helper: Helper) -> bool:
+        """Its slots are free, it is quick enough for a run to hold several turns, and no reply must be kept slow."""
+        held_back = helper.outrun or self._scheduler.deadlines.outgrown or self._helpers.leaving
+        return helper.stock.price <= FREE_SLOT and runs_on(helper.stock.speed) and not held_back
+
+    def _borrow(self, helper: Helper, turns: list[Turn], run_s: float, now: float, offer: Offer | None) -> Borrow:
+        """Note the turns as lent, and return the message that lends them."""
+        placement, loans = self._scheduler.placement, []
+        for seat, job in turns:
+            excerpt = helper.excerpt(seat.number, placement.texts[seat.number])
+            loans.append(Loan(excerpt, job.draft, job.parents[: len(job.draft)]))
+        self._serial += 1
+        hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
+        overdue_at = now + max(run_s + TICK_S, HEARTBEAT_S)
+        self._out[self._serial] = Out(helper, turns, hashes, helper.engine, overdue_at, until, offer is None)
+        borrow = Borrow(self._context.cell, self._serial, offer.sent_at if offer else None, loans, run_s=run_s)
+        borrow.foreign = helper.engine != placement.prefill.engine
+        return borrow
 
     def _settle(self, out: Out, part: slice, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left

@@ -1,13 +1,14 @@
 """Checking other cells' sequences on this server's verifier.
 
 A lender commits nothing and keeps nothing but text that the borrower also has, so losing it costs only time.
+While its batches have slots to spare, a loan *runs on* for several of them, and its tokens are returned together.
 """
 
 from array import array
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import cast
 
@@ -21,8 +22,9 @@ from draftcell.engine.lending.offers import Offers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
-from draftcell.models.base import Job, Verdict
+from draftcell.models.base import NO_LIMIT, Job, Verdict
 from draftcell.pool.copies import LEAVE_WITHIN_S
+from draftcell.pool.forecast import RUN_S
 from draftcell.ports import Clock
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.lending import Borrow, Lent, Rank, Stock, Warm
@@ -52,6 +54,19 @@ class Guests:
     wanted_at: float = inf
     first: int = 0  # of the loan's sequences, if it was split between batches
     more: bool = False  # the rest of them will be answered later
+    run_until: float = -inf  # see `Borrow.run_s`
+    verdicts: dict[int, Verdict] = field(default_factory=dict)  # the latest of each sequence, by its place
+    running_on: list[int] | None = None  # the places that are in the batch, unless that is the loan's first
+
+    def jobs(self) -> dict[int, Job]:
+        """Those in its latest batch, by their places."""
+        places = range(len(self.loans)) if self.running_on is None else self.running_on
+        return {place: loan[1] for place in places if (loan := self.loans[place]) is not None}
+
+
+def _may_run_on(job: Job, verdict: Verdict) -> bool:
+    """It had no draft, and its reply goes on. One whose grammar took time ends, so that its phone is charged."""
+    return not job.draft and len(verdict.tokens) == 1 and not verdict.finish and not verdict.spent_s
 
 
 class Lender:
@@ -78,6 +93,7 @@ class Lender:
         # Loans pile up only before a verifier that has hung, and their primaries soon give up on them.
         self._offered = deque[Guests](maxlen=2 * MOST_WAITING_BATCHES)  # for spare slots
         self._due = deque[Guests](maxlen=MAX_SEATS)  # whose text is cached only here
+        self._runs: list[Guests] = []  # between two batches
 
     @property
     def due(self) -> int:
@@ -114,7 +130,7 @@ class Lender:
 
     @property
     def has_guests(self) -> bool:
-        return bool(self._due or self._offered)
+        return bool(self._due or self._offered or self._runs)
 
     def may_pause(self, now: float) -> bool:
         """A cell is about to move here, and the others want only copies. A verifier that workers share runs on."""
@@ -163,7 +179,9 @@ class Lender:
             # A bid falls due as it waits, or later turns that are due could pass it for the whole reserve.
             wanted_at = (now + LONGEST_WAIT_S - borrow.waited_s if borrow.bidding else due_at) - RESERVE_S
             times = now + LONGEST_WAIT_S, due_at, wanted_at
-            self._due.append(Guests(server, borrow.cell, borrow.serial, loans, *times))
+            group = Guests(server, borrow.cell, borrow.serial, loans, *times)
+            group.run_until = now + min(borrow.run_s, RUN_S) if borrow.run_s else -inf
+            self._due.append(group)
             self._due = deque(sorted(self._due, key=lambda group: group.wanted_at), MAX_SEATS)
         else:
             self.offers.taken(server, borrow.cell, borrow.offered_at, len(loans))
@@ -188,24 +206,67 @@ class Lender:
         slots = self.offers.room(self._cost.max_batch - space.slots)[0] if self._offered else 0
         return self._take(self._offered, slots, space)
 
+    def take_runs(self, space: Space) -> list[Guests]:
+        """Loans that go on in the slots that are left. One that finds none is answered."""
+        runs, self._runs, taken = self._runs, [], []
+        may_grow = self._prefill.budget.may_grow == NO_LIMIT
+        for group in runs:
+            jobs, group.running_on = group.jobs(), []
+            for place, job in jobs.items():
+                verdict = group.verdicts[place]
+                fits = may_grow and space.slots > 0 and space.tokens > 0
+                if fits and _may_run_on(job, verdict) and self._prefill.cache.run_on(job, verdict.tokens, space):
+                    group.running_on.append(place)
+            if group.running_on:
+                taken.append(group)
+            else:
+                self.send([group])
+        return taken
+
+    def end_runs(self, now: float = inf) -> None:
+        """Answer the loans that are between two batches, if their time is up by then."""
+        if self._runs:
+            ended = [group for group in self._runs if group.run_until <= now]
+            self._runs = [group for group in self._runs if group.run_until > now]
+            self.send(ended)
+
+    def settle(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> list[Guests]:
+        """Take a batch's verdicts. Returns the loans that are to be answered, and keeps those that may run on."""
+        next_ends_at, ended = self._clock.time() + self._cost.usual_s, []
+        for group in guests:
+            for place in group.jobs():
+                group.verdicts[place] = next(verdicts)
+                self.sequences += 1
+            if next_ends_at <= group.run_until:
+                self._runs.append(group)
+            else:
+                ended.append(group)
+        return ended
+
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
+        self.send(self.settle(guests, verdicts))
+
+    def send(self, guests: list[Guests]) -> None:
+        """Each sequence's tokens go together, with the hash of the text that the first of them followed."""
         for group in guests:
             lent = Lent(group.cell, group.serial, [], price=self.price, engine=self.engine.identity)
             lent.first, lent.more = group.first, group.more
-            for loan in group.loans:
+            for place, loan in enumerate(group.loans):
                 if loan is None:
                     lent.verdicts.append(([], Finish.NOT_YET))
                     lent.hashes.append(EMPTY)
                     continue
-                verdict, (text, job) = next(verdicts), loan
-                self.sequences += 1
+                verdict, (text, job) = group.verdicts[place], loan
+                position = job.position - job.ran
+                if job.ran:
+                    verdict = replace(verdict, tokens=[*job.tokens[position:], *verdict.tokens])
                 lent.verdicts.append((verdict.tokens, verdict.finish))
-                lent.hashes.append(hash_at(cast("array[int]", job.tokens), job.position))
+                lent.hashes.append(hash_at(cast("array[int]", job.tokens), position))
                 if verdict.spent_s:
                     lent.spent_s[job.session] = verdict.spent_s
                 if not verdict.tokens:
                     lent.objections[job.session] = self._prefill.objection(job.request)
-                self.texts.checked(group.cell, text, job.position, verdict)
+                self.texts.checked(group.cell, text, position, verdict)
             self._send(group.server, lent)
 
     def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
@@ -216,6 +277,7 @@ class Lender:
             group = waiting.popleft()
             count = slots if space.now <= group.until else 0
             rest, loans, group.loans = copy(group), group.loans[:count], []
+            rest.verdicts = {}
             for loan in loans:
                 if loan is not None and self._lacks(*loan, most_prefill):
                     loan = None
@@ -229,7 +291,7 @@ class Lender:
             if any(group.loans):
                 taken.append(group)
             else:
-                self.answer([group], iter(()))
+                self.send([group])
         return taken
 
     def _check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
