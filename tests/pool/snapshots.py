@@ -36,7 +36,7 @@ def snapshot(verifiers, whole, host=0, lacks=None, queued=None, barred=(), lend=
     tables = {"cold": cold, "planned": np.where(rank < Rank.SPARE, 0, cold), "rank": rank, "barred": kept_from}
     names = [f"s{row}" for row in rows[1:]]
     cell = {"standbys": ["s1", "s2"], "lenders": names * lend, "homes": [], "others_s": [], "own": stocks[0]}
-    cell |= {"tokens_s": 5.0, "most_sessions": 200, "reserve": True, "on_site": False, "strained": False}
+    cell |= {"tokens_s": 5.0, "most_sessions": 200, "reserve": True, "on_site": False, "strained": False, "losses": 2}
     around = Surroundings(**{name: keys.pop(name, usual) for name, usual in cell.items()})
     plain = {"successor": "", "with_checks": 100, "kept": 0, "caches": True} | keys
     return Snapshot(around, names, stocks, host=host, whole=whole, **arrays, **tables, **plain)

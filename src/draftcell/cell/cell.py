@@ -275,7 +275,7 @@ class Cell:
         elif service is not None and isinstance(message, peer.Reminder):
             service.engines.reminded(message.engine, sender.name, now)
         elif service is not None and isinstance(message, Stock):
-            service.scheduler.placement.stocked(sender.name, message)
+            service.scheduler.placement.stocked(sender.name, message, now)
         elif service is not None and isinstance(message, peer.Taken):
             self._departures.taken(sender.name, message, service)
         elif service is not None and isinstance(message, peer.Fetched):

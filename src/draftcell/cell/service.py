@@ -169,7 +169,7 @@ class Service:
         self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
         placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
         outbox = Outbox(primary, clock, self._next_batch_at)
-        self.guard = Guard(placement, self.helpers, self._surroundings)
+        self.guard = Guard(context.cell, placement, self.helpers, resources.lender.texts.intake, self._surroundings)
         accounts = resources.listener.accounts
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
         migrations = Migrations(context, primary.epoch, self.scheduler, resources.holders)
@@ -405,7 +405,13 @@ class Service:
         reserve, on_site = record.reserve is not None, record.site[:1] == (me,)
         tokens_s = self.goodput_tokens_s() / max(self.scheduler.running, 1)
         strained, shut = self._resources.cost.cpu.strain > 1 / 2, self.scheduler.meter.out_of_turns
-        return Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site, strained, shut)
+        around = Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site, strained, shut)
+        around.losses, around.zone_of, around.has_verifier = (
+            fleet.losses,
+            fleet.zone_of,
+            not self._resources.model.absent,
+        )
+        return around
 
     def _among_engines(self) -> engines.Reach:
         resources = self._resources

@@ -79,6 +79,7 @@ class Controller:
         self.seated = np.zeros(MAX_SEATS, dtype=bool)
         self.active = np.zeros(MAX_SEATS, dtype=bool)  # has a session under way
         self.waiting = np.zeros(MAX_SEATS, dtype=bool)  # active, and in no batch
+        self.outrun = np.zeros(MAX_SEATS, dtype=bool)  # its turn runs on at a helper, faster than drafts would go
         self.held = np.zeros(MAX_SEATS, dtype=np.int64)
         self.remaining = np.zeros(MAX_SEATS, dtype=np.int64)
         self.served_at = np.zeros(MAX_SEATS)
@@ -121,6 +122,7 @@ class Controller:
     def start(self, seat: int, now: float, remaining: int, waited_s: float) -> Order:
         """The seat's session begins or resumes, with no draft in hand. Until `stop`, it wants turns."""
         self.active[seat] = self.waiting[seat] = True
+        self.outrun[seat] = False
         self.held[seat] = 0
         self.drafts[seat].clear()
         self.remaining[seat] = remaining

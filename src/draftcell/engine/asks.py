@@ -53,6 +53,10 @@ class Asks:
         ask.started = True
         return ask.since
 
+    def waited_s(self, phone: str, now: float) -> float:
+        ask = self._asks.get(phone)
+        return now - ask.since if ask else 0.0
+
     def answered(self, phone: str, now: float) -> float:
         """Ends the wait, and gives its length."""
         ask = self._asks.pop(phone, None)

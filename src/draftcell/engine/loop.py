@@ -115,11 +115,11 @@ class BatchLoop:
             self.catch_up()
         now = self._clock.time()
         for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :], None)
-        answered = self._lender.settle(batch.guests, iter(for_guests))
+        self._lender.settle(batch.guests, iter(for_guests))
         self.wake()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
-        self._lender.send(answered)
+        self._lender.send_answers()
         # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.
         if not (self._lookahead.behind and now < self.runner.ends_at < self._saved_at + MOST_LEAD_S):
             self._saved_at = now

@@ -11,7 +11,8 @@ from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S, TURNS_PART, VerifierCost
 from draftcell.control.estimates.crowd import Ints
 from draftcell.engine.deadlines import Line
-from draftcell.engine.lending.lender import Guests, Lender
+from draftcell.engine.lending.lender import Lender
+from draftcell.engine.lending.loans import Guests
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import PRESSING, Prefill
 from draftcell.engine.scheduler import CellScheduler, Turn
@@ -40,7 +41,7 @@ class Batch:
 
 
 def _jobs_of(guests: list[Guests]) -> list[Job]:
-    return [job for group in guests for job in group.jobs().values()]
+    return [guest.job for group in guests for guest in group.in_batch]
 
 
 class BatchPlanner:

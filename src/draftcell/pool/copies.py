@@ -35,11 +35,14 @@ class Copies:
         if not heirs.any():
             return
         gaps = pool.least(self._planned, heirs) * risk.weights * (pool.admitted | risk.fits)
-        tokens = np.maximum(risk.aim_s * risk.rates - pool.prefixes, 0)[heirs]
-        too_long = gaps > max(tokens.max(), pool.top_ups[HOME])  # since one text cannot be divided
+        tokens = np.maximum(risk.own_aim_s * risk.rates - pool.prefixes, 0)[heirs]
+        if gaps.sum() <= min(tokens.sum(), tokens.max()):
+            return
+        too_long = risk.worth & (gaps > max(tokens.max(), pool.top_ups[HOME]))  # since one text cannot be divided
         self._order(heirs, np.flatnonzero(too_long), rank)
         gaps[too_long] = 0
         if (excess := min(gaps.sum() - tokens.sum(), self._allowance[heirs].clip(0).sum())) > 0:
+            gaps *= risk.worth
             best = np.argsort(-(pool.to_come + pool.cell.tokens_s) * gaps / (gaps + 2 * pool.top_ups[HOME]))
             self._order(heirs, best[(gaps[best].cumsum() - gaps[best] < excess) & (gaps[best] > 0)], rank)
 

@@ -9,9 +9,11 @@ from bisect import bisect_left
 from math import ceil, inf
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, TURNS_PART
+from draftcell.control.estimates.crowd import Flags, Ints
 from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
@@ -20,7 +22,10 @@ MARGIN = 0.8  # of any estimate, that is counted on
 STEPS = 5  # at which a turn waits for the process: its draft, its batch, its verdict, its write and its ack
 ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest that admission allows in calm
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
-RUN_S = 0.2  # for which a helper may go on with a loan before it answers
+SHORT_PART = 1 - MARGIN  # of a budget of uncopied text. Copies keep that much of it free for a newcomer.
+COPY_GAIN = 2.5  # times its prefill, that a copy must save, since it is also kept up to date
+LONGEST_RUN_S = 1.0  # for which a helper may go on with a loan, with no word from its primary
+LEG_S = 0.2  # of a run, between two of its answers
 LEAST_HOSTING_S = 0.45  # with less, early turns and copies take much of a helper's time
 SHUT_HOSTING_S = LEAST_HOSTING_S / 2  # which is worth it only to a cell that would otherwise admit nobody
 
@@ -73,15 +78,22 @@ def hosting(host: Speed, heir: Speed, round_s: float = 0.0, least_s: float = LEA
 
     The wait gets less of the slack, since early turns cost less than copies. A full helper has no quicker pace than its
     own round, so that takes from the prefill. A batch's time of it is left, since copies always trail their texts.
+
+    A quick helper with a slot for everyone keeps nobody waiting for that pace. Its guests are then spread through
+    their legs, and those that have waited longest are prefilled first, so half of a leg and a batch is allowed for.
     """
     left_s = max(hosting_slack_s(host, heir), least_s)
     after_s = max(MARGIN * left_s / 2.5, min(round_s, ROUND_S) - 2 * host.batch_s)
-    return after_s, max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
+    prefill_s = max(MARGIN * (left_s - after_s), min(left_s / 2, host.batch_s))
+    if runs_on(host) and 0 < round_s <= host.batch_s:
+        waited_s = (LEG_S + host.batch_s + host.chunk_s) / 2 + 2 * host.late_s
+        prefill_s = max(prefill_s, MARGIN * slack_s(heir, HELPER_LOST, waited_s))
+    return after_s, prefill_s
 
 
 def runs_on(helper: Speed) -> bool:
-    """Whether its batches are so short that a run has several. It then writes faster than drafts and loans would."""
-    return 4 * helper.batch_s <= RUN_S
+    """Whether its batches are so short that a leg has several. It then writes faster than drafts and loans would."""
+    return 4 * helper.batch_s <= LEG_S
 
 
 def loan_s(helper: Speed, round_trip_s: float, guests: float, round_s: float = 0.0) -> float:
@@ -106,7 +118,8 @@ def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:
     With one slot, a chunk cannot share the fixed cost of a turn's batch.
     """
     round_s = ceil(sessions / max(slots(server) - 1, 1)) * server.batch_s if full else sessions / server.turns_s
-    chunks, free = server.chunk_s / (server.chunk_s + server.batch_s), 1 - round_s / LONGEST_WAIT_S
+    batch_s = server.batch_s * (1 - server.turns_part * max(1 - sessions / slots(server), 0))
+    chunks, free = server.chunk_s / (server.chunk_s + batch_s), 1 - round_s / LONGEST_WAIT_S
     return server.tokens_s * min(max(free if slots(server) > 1 else chunks * free, 1 - TURNS_PART), chunks or 1.0)
 
 
@@ -116,6 +129,19 @@ def most_sessions(server: Speed, rate: float) -> float:
     rounds = range(2 * checks, ceil(LONGEST_WAIT_S / server.batch_s + 2) * checks, checks)
     slower = bisect_left(rounds, True, key=lambda sessions: prefill_rate(server, sessions, full=True) < rate - 1e-6)
     return rounds[slower] - checks if slower < len(rounds) else inf
+
+
+def worth_copying(heir: Speed, budget: float, whole: Ints, cold: Ints, to_come: Ints) -> Flags:
+    """Whether each text's copy seats more than it costs, where `budget` tokens may stay uncopied.
+
+    A copy costs a second prefill. It makes room for one more such session in every batch, which then shares the
+    batch's fixed cost with more others. So it pays for short prompts and long replies, and on a verifier whose budget
+    leaves its batches nearly empty. A text that takes much of the budget by itself is always worth it.
+    """
+    in_a_batch = np.clip(budget / whole, 1, slots(heir))
+    gain_s = to_come * heir.batch_s * (1 - heir.turns_part) / in_a_batch
+    worth: Flags = (gain_s >= COPY_GAIN * cold / heir.tokens_s) | (whole > SHORT_PART * budget)
+    return worth
 
 
 def slots(server: Speed) -> int:

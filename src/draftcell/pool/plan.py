@@ -84,7 +84,11 @@ def make_plan(before: Snapshot) -> Plan:
 
     # With no lender, a drain waits for the copies. If they do not catch up in time, it waits for replies to end.
     draining = left_s[HOME] > 0 and not pool.staying.any() and move.prefill_s > MARGIN**2 * MOVE_S
-    outrun = failover.pressing and pool.cell.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
+    outrun = (
+        failover.pressing
+        and pool.cell.has_verifier
+        and pool.cell.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
+    )
     outgrown, limits = bool(draining or (pool.survivable and outrun)), _limits(pool, failover)
     growth = MOVE_S * pool.turns_s * pool.hosted / pool.sessions.clip(1)
     fast = {row for row, risk in lost.items() if (risk.most_s - risk.prefill_s) * risk.rates.sum() < growth[row]}
@@ -130,10 +134,8 @@ def _heirs(pool: Snapshot) -> tuple[Flags, Flags]:
     matters only if one of them has nearly everything. The one that is kept warm stays so until another is much quicker.
     """
     rows = pool.standbys & ~pool.leaving if (pool.standbys & ~pool.leaving).any() else pool.standbys
-    most_s, lenders = (
-        failover_s(pool.speeds[HOME]),
-        pool.lenders & ~pool.leaving & bool(pool.cell.standbys) & pool.spreads,
-    )
+    most_s = failover_s(pool.speeds[HOME])
+    lenders = pool.lenders & ~pool.leaving & ~pool.together[HOME] & bool(pool.cell.standbys) & pool.spreads
     seconds = np.array([Risk(pool, pool.whole > 0, pool.rows == n).prefill_s if rows[n] else inf for n in pool.rows])
     in_time = seconds <= max(most_s, seconds.min() + MOVE_S)
     costs = np.where(in_time, seconds + most_s * (pool.room < pool.stocks[HOME].peak), inf)
@@ -145,7 +147,7 @@ def _heirs(pool: Snapshot) -> tuple[Flags, Flags]:
 def _limits(pool: Snapshot, failover: Risk) -> tuple[Floats, float]:
     """An heir's new sessions slow its prefill, and copies are made as replies grow. So admission must leave the time
     and the room: all but the cold tokens that a failover has time for need a copy on another verifier."""
-    most, most_s = np.full(len(pool.rows), inf), max(failover_s(pool.speeds[HOME]), MOVE_S)
+    most, most_s = np.full(len(pool.rows), inf), max(risks.failover_time_s(pool), MOVE_S)
     if not (pool.survivable and failover.heirs.any()):
         return most, inf
     spent = (failover.prefill_s + sum(pool.cell.others_s)) / most_s

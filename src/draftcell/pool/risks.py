@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, hosting_slack_s, prefill_rate
+from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, hosting_slack_s, prefill_rate, worth_copying
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
@@ -38,15 +38,62 @@ class Risk:
     inherited: int = 0  # sessions whose turns the heirs would share, if the risk is to hold while they are there
     newcomers: tuple[int, ...] = ()  # the cold tokens of each that has been admitted since the snapshot
     counted: Lack | None = None  # before the first of those, so that no admission goes through every text
+    beside: float = 0.0  # uncopied tokens of other cells' guests, that the same loss would bring to the same heirs
 
     @property
     def fits(self) -> bool:
-        return self.prefill_s <= self.most_s
+        return self.prefill_s + self.beside_s <= self.most_s
 
     @property
     def pressing(self) -> bool:
-        """Copies must be hurried before it stops fitting, since replies grow meanwhile."""
-        return self.prefill_s > MARGIN * self.most_s
+        """Whether the forecast is near its limit. Replies grow, so copies are hurried before it is reached.
+
+        Texts that are not worth copying end about as fast as they grow. They only leave less for the others.
+        """
+        if self.prefill_s + self.beside_s <= MARGIN * self.most_s:
+            return False
+        others_s = self.beside_s + self.dear_s
+        return self.prefill_s - self.dear_s > max(MARGIN * (self.most_s - MARGIN * others_s), 0.0)
+
+    @cached_property
+    def beside_s(self) -> float:
+        return self.beside / float(self.rates.sum()) if self.beside and self.heirs.any() else 0.0
+
+    @cached_property
+    def own_aim_s(self) -> float:
+        """This cell's part of the aim. If the cells are over it together, each copies in proportion to its text."""
+        if not self.beside_s:
+            return self.aim_s
+        return max(self.aim_s - self.beside_s, self.aim_s * self.prefill_s / (self.prefill_s + self.beside_s))
+
+    @property
+    def budget(self) -> float:
+        """The tokens that the heirs have time for."""
+        return max(self.most_s, 0.0) * float(self.rates.sum()) if self.most_s < inf else inf
+
+    @property
+    def free(self) -> float:
+        """The tokens that the heirs would have time for besides. It is negative if the forecast does not fit."""
+        return (self.most_s - self.prefill_s - self.beside_s) * float(self.rates.sum())
+
+    @cached_property
+    def worth(self) -> Flags:
+        """The texts that are copied to keep it within its aim."""
+        pool = self.pool
+        if not (self.inherited and self.heirs.any()):  # a move needs every text, whatever that costs
+            return self.texts
+        quickest = pool.speeds[int(self.rates.argmax())]
+        cold = pool.least(pool.cold, self.heirs)
+        return self.texts & worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come)
+
+    @cached_property
+    def dear_s(self) -> float:
+        """Of `prefill_s`, the part of the texts that are not worth copying."""
+        dear = self.texts & ~self.worth & self.pool.admitted
+        if not dear.any():
+            return 0.0
+        tokens = self.pool.least(self.pool.cold, self.heirs) @ (self.weights * dear)
+        return min(float(tokens / self.rates.sum()), self.prefill_s)
 
     def admitting(self, cold: int) -> "Risk":
         inherited, lack = self.inherited and self.inherited + 1, self.lack if self.heirs.any() else None
@@ -109,14 +156,25 @@ class Risk:
         return float(max(together_s, longest_s, alone_s, self.lag_s)) if lack.texts or self.newcomers else 0.0
 
 
+def failover_time_s(pool: Snapshot) -> float:
+    """The prefill that this server's loss may leave. The verifiers of its zone share what the 5 s allow."""
+    return failover_s(pool.speeds[HOME]) * float(pool.parts[HOME])
+
+
 def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
-    """Copies also allow for an heir to be lost with it, whose rate and warm text then go, and whose cell needs half of
-    the time. The cells of one server share that time."""
-    most_s, others_s = failover_s(pool.speeds[HOME]), sum(pool.cell.others_s)
+    """The cells of one server share the time, and the guests of its verifier go first.
+
+    Copies aim at half of it, so that it still fits when an heir is drained. With room for two losses, they also allow
+    for an heir to be lost with it, whose rate and warm text then go, and whose cell needs half of the time.
+    """
+    most_s, others_s = failover_time_s(pool), sum(pool.cell.others_s)
     inherited = max(int(pool.running[HOME]), 1) if pool.cell.standbys else 0
-    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, inherited=inherited)
+    guests = pool.stocks[HOME].uncopied
+    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, inherited=inherited, beside=guests)
     rates, aim_s = risk.rates[heirs], most_s / 3
-    if len(rates) > 2:
+    if pool.cell.losses == 1:
+        aim_s = most_s / 2
+    elif len(rates) > 2:
         held = ((pool.whole - pool.least(pool.cold, heirs)) * pool.admitted).astype(float)
         warm = np.bincount(pool.cold[heirs].argmin(axis=0), held, len(rates))
         aim_s = max(float((most_s / 2 * (rates.sum() - rates) - warm).min() / rates.sum()), MARGIN * aim_s)
@@ -124,12 +182,15 @@ def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
 
 
 def standby_lost_too(failover: Risk) -> list[Risk]:
-    """With a reserve, a cell outlives that. The survivors' time is shared with the sessions that the standby checked.
+    """For a cell that keeps room for two losses, and has a reserve. The survivors' time is shared with the sessions
+    that the standby checked.
 
     One that is draining may be gone by then. If that left a single server, the cell would stop anyway. If it left two
     whose caches are crowded, the drain's own texts go first.
     """
     pool, risks = failover.pool, []
+    if pool.cell.losses == 1:
+        return []
     able = (failover.heirs | pool.standbys) & ~pool.leaving
     moving = any((stock.leaving_s or 0.0) > 0 for stock in pool.stocks)
     crowded = moving and bool((pool.free[able] < pool.whole.sum()).any())
@@ -151,22 +212,73 @@ def planned_move(pool: Snapshot, heirs: Flags) -> Risk:
     return Risk(pool, ~(successor @ pool.barred), movers, MOVE_S, MARGIN**2 * MOVE_S * lend)
 
 
+def guests_time_s(pool: Snapshot, row: int) -> float:
+    """The prefill that the loss of that helper's zone may leave to the living, for sessions whose primary lives.
+
+    The room for a loss is meant to be spent. So a verifier that was lately lost counts as present for the next one's
+    2 s. That loss is then part of the same failover, and the living must make up for it within the 5 s.
+    """
+    round_s = max(pool.running[row], 1) / pool.turns_s[row]
+    _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], round_s, pool.least_hosting_s)
+    if pool.lately_lost and pool.cell.losses == 1:
+        zone, living = pool.cell.zone_of(pool.names[row - 1]), pool.rates @ (pool.staying & ~pool.together[row])
+        lost = sum(prefill_rate(speed, 0) for name, speed in pool.lately_lost if pool.cell.zone_of(name) != zone)
+        most_s = max(min(most_s * (1 + lost / max(living, 1e-9)), failover_s(pool.speeds[HOME])), most_s)
+    return most_s
+
+
+def guest_budgets(pool: Snapshot) -> Floats:
+    """By row: the uncopied text that a helper may hold for all cells together. It is endless if no other is left."""
+    heirs = pool.staying & ~pool.together
+    rates = heirs @ pool.rates
+    if _fears_two_helpers(pool):
+        rates = np.minimum(rates, np.maximum(rates - (heirs * pool.rates).max(axis=1), 0.0) / MARGIN**2 / 2)
+    times_s = np.array([0.0, *(guests_time_s(pool, row) for row in range(1, len(pool.rows)))])
+    return np.where(heirs.any(axis=1) & pool.caches, times_s * rates * pool.parts, inf)
+
+
+def copied(pool: Snapshot) -> Floats:
+    """By row: the tokens of the texts that it hosts, which a verifier that would outlive it has too."""
+    hosted = np.flatnonzero(pool.host > HOME)
+    hosts, whole = pool.host[hosted], pool.whole[hosted]
+    outlive = (pool.staying & ~pool.together)[hosts].T
+    warm = np.where(outlive, whole - pool.cold[:, hosted], 0).max(axis=0, initial=0)
+    return np.bincount(hosts, warm, len(pool.rows)).astype(float)
+
+
+def _fears_two_helpers(pool: Snapshot) -> bool:
+    return pool.cell.losses > 1 and 3 < int(np.count_nonzero(pool.staying)) <= NARROW
+
+
 def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
-    """By row, but for those that are leaving, whose texts are on their way. A site's loss of all is under HOME."""
-    risks, holder, least_s = {}, np.where(pool.leaving[pool.host], HOME, pool.host), pool.least_hosting_s
+    """By row, each with its zone, but for those that are leaving, whose texts are on their way.
+
+    A site's loss of all is under HOME.
+    """
+    risks: dict[int, Risk] = {}
+    holder, least_s = np.where(pool.leaving[pool.host], HOME, pool.host), pool.least_hosting_s
     held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(pool.rows))
-    little = pool.speeds[HOME].chunk_s * min(sorted(pool.rates * pool.staying)[-2:])  # as on most of a wide pool
+    quickest = sorted(pool.rates * pool.staying)[-2:]
+    little = pool.speeds[HOME].chunk_s * min(quickest)  # as on most of a wide pool
+    uncopied = np.array([stock.uncopied for stock in pool.stocks], float)
     for row in np.flatnonzero(held * pool.caches > little).tolist():
-        _, most_s = hosting(pool.speeds[row], pool.speeds[HOME], pool.running[row] / pool.turns_s[row], least_s)
-        able = ~pool.barred[:, (holder == row) & pool.barred[HOME]].all(axis=1)  # for another engine, even unlent
-        heirs = (pool.staying | able & ~pool.leaving) & (pool.rows != row)
-        risks[row] = Risk(pool, holder == row, heirs, most_s, MARGIN * most_s, int(pool.running[row] * heirs.any()))
-    if len(risks) > 1 and 3 < np.count_nonzero(pool.staying) <= NARROW:
+        lost = pool.together[row] & (pool.rows > HOME)
+        if alike := [other for other in risks if lost[other]]:
+            risks[row] = risks[alike[0]]
+            continue
+        texts, most_s = lost[holder] & (holder > HOME), guests_time_s(pool, row)
+        able = ~pool.barred[:, texts & pool.barred[HOME]].all(axis=1)  # for another engine, even unlent
+        heirs = (pool.staying | able & ~pool.leaving) & ~pool.together[row]
+        if heirs.any() or pool.cell.has_verifier:
+            inherited = int(pool.running[lost].sum()) if heirs.any() else 0
+            risks[row] = Risk(pool, texts, heirs, most_s, MARGIN * most_s, inherited, beside=uncopied[lost].sum())
+    worst = sorted({pool.zones[row]: row for row in risks}.values(), key=lambda row: -risks[row].prefill_s)[:2]
+    if len(worst) == 2 and _fears_two_helpers(pool):
         # Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least.
-        worst = sorted(risks, key=lambda row: -risks[row].prefill_s)[:2]
         most_s = min(max(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]), least_s) for row in worst)
-        heirs, inherited = risks[worst[0]].heirs & risks[worst[1]].heirs, int(pool.running[worst].sum())
-        both = Risk(pool, np.isin(holder, worst), heirs, most_s, MARGIN * most_s, inherited)
+        first, second = risks[worst[0]], risks[worst[1]]
+        texts, heirs = first.texts | second.texts, first.heirs & second.heirs
+        both = Risk(pool, texts, heirs, most_s, MARGIN * most_s, first.inherited + second.inherited)
         risks |= {row: max(risks[row], both, key=lambda risk: risk.prefill_s / risk.most_s) for row in worst}
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
@@ -175,7 +287,9 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
 
 
 def heirs_lost(pool: Snapshot, heirs: Flags) -> list[Risk]:
-    """After a failover each heir checks what it had warm, and its part of the rest. Two losses are allowed for."""
+    """After a failover each heir checks what it had warm, and its part of the rest. This is for a second loss then."""
+    if pool.cell.losses == 1:
+        return []
     if not (set(pool.cell.lenders) <= set(pool.names) and np.count_nonzero(heirs & pool.lenders) > 2):
         return []
     planned, risks = np.where(heirs[:, None], pool.planned, pool.whole), []

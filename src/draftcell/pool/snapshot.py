@@ -1,6 +1,6 @@
 """All that a review knows of one cell's pool, as plain values."""
 
-from collections.abc import Container
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import compress
@@ -19,7 +19,7 @@ from draftcell.pool.forecast import (
     too_slow_to_lose,
     turn_s,
 )
-from draftcell.protocol.lending import Stock
+from draftcell.protocol.lending import Speed, Stock
 
 HOME, NOWHERE = 0, -1
 
@@ -39,6 +39,9 @@ class Surroundings:
     on_site: bool  # it goes on if it is cut off, and so must be able to lose all of its helpers
     strained: bool = False  # its process nearly fills a core
     shut: bool = False  # for want of turns, it has long refused every newcomer
+    losses: int = 1  # the zones for whose overlapping loss it keeps room
+    zone_of: Callable[[str], str] = str  # a server's
+    has_verifier: bool = True  # this server
 
 
 @dataclass
@@ -75,6 +78,7 @@ class Snapshot:
     least_room: float = 0.0  # that any text takes, if the engine limits its sequences
     me: str = ""  # the primary's name
     new_prefixes: Floats | float = 0.0  # of `prefixes`, the tokens that no admitted session begins with
+    lately_lost: Sequence[tuple[str, Speed]] = ()  # the verifiers whose room for a loss is being spent
 
     def __post_init__(self) -> None:
         stocks = self.stocks
@@ -90,7 +94,9 @@ class Snapshot:
         self.lenders: Flags = self.named(self.cell.lenders) & (self.turns_s >= least)
         self.standbys, self.most_at_home = self.named(self.cell.standbys), self.cell.most_sessions - others[HOME]
         self.survivable = len(stocks) > 2 or self.cell.reserve  # or the primary's loss would stop the cell anyway
-        self.staying: Flags = (self.lenders | (self.rows == HOME)) & ~self.leaving
+        self.staying: Flags = (self.lenders | ((self.rows == HOME) & self.cell.has_verifier)) & ~self.leaving
+        zones = [self.cell.zone_of(name) for name in (self.me, *self.names)]
+        self.zones: Ints = np.array([zones.index(zone) for zone in zones])  # each is numbered by its first row
         self.hosted: Ints = np.bincount(self.host[self.host >= 0], minlength=len(stocks))
         self.sessions: Floats = others + self.hosted
         self._loans_s: Floats = np.array(list(map(loan_s, self.speeds, self.trips_s, self.hosted))) * (self.rows > HOME)
@@ -101,10 +107,26 @@ class Snapshot:
     def spreads(self) -> bool:
         """A failover may share out the sessions. Otherwise one standby must be ready for all of them.
 
-        A cell of three servers does not outlive a second loss, so it need not fear that of a helper.
+        Only a cell that keeps room for a second loss need fear that of a helper. One of three servers outlives none.
         """
-        exposed = self.caches and len(self.cell.lenders) > 2
+        exposed = self.caches and self.cell.losses > 1 and len(self.cell.lenders) > 2
         return any(not (exposed and too_slow_to_lose(speed)) for speed in compress(self.speeds, self.lenders))
+
+    @cached_property
+    def together(self) -> Flags:
+        """For each row, the rows that may be lost with it, itself included.
+
+        That is its zone. If no other zone has a verifier, nothing could make up for that loss, and it stands alone.
+        """
+        together: Flags = self.zones[:, None] == self.zones
+        outlived = np.any(self.staying & ~together, axis=1, keepdims=True)
+        return np.where(outlived, together, np.eye(len(self.rows), dtype=bool))
+
+    @cached_property
+    def parts(self) -> Floats:
+        """Each verifier's part of the room that is kept for its zone's loss. It goes by their rates of prefill."""
+        zones_rates = self.together @ (self.rates * self.staying)
+        return np.where(self.staying, self.rates / zones_rates.clip(1e-9), 1.0)
 
     def named(self, names: Container[str]) -> Flags:
         return np.array([False, *(name in names for name in self.names)])

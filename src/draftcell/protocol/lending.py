@@ -32,6 +32,19 @@ class Speed(Struct, array_like=True, frozen=True, gc=False):
     turns_s: Span = 1.0  # that it can give, with no drafts
     tokens_s: Span = 1.0  # that it prefills, if it does nothing else
     stretch: Span = 1.0  # its recent prefill over the rest of its time, once that is the greater part
+    turns_part: Rate = 0.0  # of `batch_s`, that its sequences take. Any batch takes the rest.
+
+
+class Backlog(Struct, array_like=True, frozen=True, gc=False):
+    """What is ahead of a newcomer at one verifier."""
+
+    prefill_s: Rate = 0.0  # until the prompts ahead of hers are prefilled
+    room_s: Rate = 0.0  # until replies that end have made room for those prompts, in the text that it may lose
+    used: Rate = 0.0  # the part of that room which is taken
+
+    @property
+    def wait_s(self) -> float:
+        return max(self.prefill_s, self.room_s)
 
 
 class Need(Message):
@@ -75,6 +88,9 @@ class Warm(Message):
     brings: dict[str, Amount] = {}  # by server: the cache that its loss would take there, for this cell's texts alone
     planned: bool = True  # until a new primary has made a plan, what the last one counted on stands
     batch_s: Rate = 0.0  # the most that the primary's own batches take just now, or 0 if it runs none
+    newcomers: list[bytes] = []  # of the orders, the sessions that are not admitted, which it may decline
+    budget: Amount | None = None  # of uncopied text of all cells' guests, that the others could prefill in time
+    copied: Amount = 0  # tokens of this cell's guests there, that a verifier of another zone has too
 
 
 class Foresee(Message):
@@ -105,6 +121,9 @@ class Stock(Message):
     engine: Engine = Engine()
     spoken_for: dict[str, Amount] = {}  # of `room`, by other cells, for the loss of each server that the poll named
     owed: Amount = 0  # of `room`, to other cells, for whichever loss would take most. No guest may have it by choice.
+    line: Backlog = Backlog()  # that a newcomer would find
+    declined: list[bytes] = []  # of the cell's newcomers, since the last answer
+    uncopied: Amount = 0  # tokens of all other cells' guests, that no verifier of another zone has
 
     @property
     def leaving(self) -> bool:
@@ -125,6 +144,7 @@ class Borrow(Message):
     bidding: bool = False  # they are not due yet
     foreign: bool = False  # the borrower has another engine, so they are checked even without lending
     run_s: Rate = 0.0  # for which those with no draft may go on in later batches, if these have slots to spare
+    eager: bool = False  # some rider is waiting, so the first verdicts of that run are sent at once
 
 
 class Lent(Message):
@@ -137,6 +157,9 @@ class Lent(Message):
     engine: EngineId = NOBODY  # that gave the verdicts
     first: Count = 0  # the loan that the first verdict is for
     more: bool = False  # those after the last verdict will be answered later
+    leg: int = 0  # of a run, whose tokens come in several answers. The first has the loan's sequences.
+    next_leg: int = 0
+    going_on: list[Count] = []  # the places among the verdicts of the sequences that the next leg has
 
 
 AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Foresee

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from draftcell.control.estimates.crowd import expected_tokens
 from draftcell.control.estimates.uploads import PROBE_S
 from draftcell.control.flow.auction import Auction
+from draftcell.control.flow.floor import READING_TOKENS_S
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.plans import Plan
 from draftcell.protocol.limits import PROMISED_WAIT_S
@@ -20,12 +21,13 @@ IDLE_GROWTH = 0.3  # the part of its profit by which the bid of a phone that is 
 TREE_GROWTH = 0.1  # the same for a whole tree, whose further steps earn less and less
 TURN_FADE = 0.99
 PLANNED_TURNS = 5  # how many turns a plan counts for, beside those that were measured
+READER_AHEAD_S = 0.6  # before she would run out of text, at which a rider's turn is due
 TIE_BREAK = 0.01  # so that phones with no profit take turns
 
 
 @dataclass(slots=True)
 class Bidder:
-    """Owns one seat's order, and its credit against the rate floor."""
+    """Owns one seat's order, its credit against the rate floor, and the text that its reader has in hand."""
 
     _seat: int
     _market: Market
@@ -38,6 +40,7 @@ class Bidder:
     wanted: int = 0  # the length that is waited for
     filler: bool = False  # it takes the slots that are left over, as often as it can
     overdue_s: float = 0.0  # summed over the orders since its last draft
+    _read_until: float = 0.0  # when its reader would run out of text, less `READER_AHEAD_S`
     _drafted: bool = False  # since its order, even if the batch had no room to check that
     _remaining: int = 0
     _earned: float = 0.0  # this and the next two are fading sums over its turns with trees
@@ -48,6 +51,7 @@ class Bidder:
 
     def started(self, now: float) -> None:
         self._paid_until = max(self._paid_until, now - DEEP_DEBT_S / 2)  # time between replies is not owed
+        self._read_until = now  # she reads from her first token
         self._batch = self._market.batches
 
     def served(self, now: float, batch: float, checked: int, gained: int, guessed: int) -> None:
@@ -67,6 +71,7 @@ class Bidder:
             self.filler, self._spare = True, 0.0
         if paid_until < now - CREDIT_S:
             paid_until = now - CREDIT_S
+        self._read_until = max(self._read_until, now - READER_AHEAD_S) + (gained + guessed) / READING_TOKENS_S
         paid_until += (gained + guessed) * market.floor_token_s
         self._paid_until = paid_until if paid_until < now + CREDIT_S else now + CREDIT_S
 
@@ -112,6 +117,8 @@ class Bidder:
         profit, due_at = plan.profit, self.ordered_at + market.patience_s
         if self._paid_until < due_at:
             due_at = self._paid_until
+        if self._read_until < due_at and market.floor.readers:
+            due_at = self._read_until
         if not held and not wanted:
             # It has no draft to lose. The longer it is left, the more it needs the ack that sets it drafting again.
             self._auction.bid(self._seat, now, 1 - profit * market.turn_s, IDLE_GROWTH * profit + TIE_BREAK, due_at)

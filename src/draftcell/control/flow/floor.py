@@ -1,6 +1,7 @@
 """The rate that `flow` gives every phone. Unless the operator names one, it is reading speed.
 
-A verifier that lacks the capacity for that gives as much of it as comes cheap.
+A verifier that lacks the capacity for that gives as much of it as comes cheap. While there are turns enough for every
+reader, as in a surge, one who is about to run out of text is due whatever the floor, and those who are ahead yield.
 """
 
 import numpy as np
@@ -12,6 +13,7 @@ from draftcell.settings import LEAST_FLOOR_TOKENS_S, ControlSettings
 READING_TOKENS_S = 5.0
 READING_FLOOR = 1.2 * READING_TOKENS_S  # a rider also waits for each first token, and a floor forgives old debts
 ROOMY_TOKENS_S = 1.5 * READING_TOKENS_S, 1.7 * READING_TOKENS_S  # the mean rates between which it rises to that
+READERS_TOKENS_S = 1.1 * READING_TOKENS_S  # the mean rate from which no reader need wait, though the floor is lower
 MOST_COST = 0.01  # of the goodput
 FLOOR_SLOTS = 0.85  # the most of the slots that the floor may take
 FLOOR_MATCHES = 0.7  # the most of the matched tokens that it may count on
@@ -37,6 +39,7 @@ class RateFloor:
 
     def __init__(self, settings: ControlSettings, padded: bool) -> None:
         self.tokens_s = settings.least_floor_tokens_s
+        self.readers = settings.floor_tokens_s is None and not padded  # each has a turn before she runs out of text
         self.starved = False  # turns are so few that nearly every phone is behind the floor
         self.level = np.inf  # sessions on the verifier at home if its pool were even, if it may borrow
         self._named = settings.floor_tokens_s
@@ -67,6 +70,7 @@ class RateFloor:
             tokens_s = min(len(tokens) * affordable, FLOOR_SLOTS * slots_s * (1 + FLOOR_MATCHES * matched))
             self.seats = int(min(tokens_s / wanted, MAX_SEATS))
         elif self._named is None:
+            self.readers = turns_s * (1 + matched) >= READERS_TOKENS_S and not self._padded
             roomy = float(np.interp(turns_s * (1 + matched), ROOMY_TOKENS_S, (LEAST_FLOOR_TOKENS_S, READING_FLOOR)))
             wanted = max(cheap_floor(rates, tokens, losses, MOST_COST * slots_s * (1 + matched)), roomy)
         step = min(SMOOTHING * elapsed_s, MOST_STEP) * (min(wanted, affordable) - self.tokens_s)

@@ -30,7 +30,6 @@ SPARE_LENGTHS = 3  # weighed beyond the longest in use
 LEND_WITHIN_S = LONGEST_WAIT_S - RESERVE_S  # so that even a failed loan seldom eats into the reserve
 FEW_SEATS = 4  # are planned for at once, since two plans at the usual pace would take half of a short reply
 SPARE_GUESSES = 0.8  # the server guesses down to this part of the going price, which varies
-OUTRUN_TOKENS = 2  # that a helper's run added to a turn. A draft would end the runs, and gain less than they do.
 FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have its turn
 
 
@@ -44,6 +43,7 @@ class Flow(Controller):
         self._grants = Grants(self.uplink, self.estimates.crowd, self.estimates.links)
         self._planned_at = self._ticked_at = -np.inf
         self._timed, self._waiting = one_by_one(self.estimates.timed), one_by_one(self.waiting)
+        self._outrun = one_by_one(self.outrun)
         self._steady = False
         self._news = False  # a phone has come, or sent its first draft
         self._planned_beat_s = 0.0
@@ -183,7 +183,7 @@ class Flow(Controller):
         bidder.served(now, self._picked_in[seat], outcome.checked, outcome.gained, outcome.guessed)
         if bidder.overdue_s > STOPPED_S and self._timed[seat]:
             self.estimates.forget_drafter(seat)  # or it would go on giving up turns to wait for its drafts
-        outrun = outcome.ran >= OUTRUN_TOKENS and not self.cost.cpu.run_s
+        outrun, self._outrun[seat] = self._outrun[seat], False
         order = self._order(seat, now, outcome.held, outcome.remaining, outrun)
         if self._grants.on and order.send_at and outcome.gained > outcome.checked > 0:
             self._grants.matched(seat, bidder.plan.profit)

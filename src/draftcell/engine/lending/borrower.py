@@ -8,6 +8,7 @@ A loan that is not answered costs a turn the reserve at most, or twice that if n
 
 from collections import Counter
 from dataclasses import dataclass
+from itertools import compress
 from math import inf
 
 import numpy as np
@@ -20,12 +21,13 @@ from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
-from draftcell.pool.forecast import ROUND_S, RUN_S, Loss, hosting, runs_on, slack_s, slots
+from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S, ROUND_S, Loss, hosting, runs_on, slack_s, slots
 from draftcell.protocol.lending import Borrow, Lent, Loan, Need, Offer
-from draftcell.protocol.limits import PROMISED_WAIT_S
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 from draftcell.protocol.phone import Finish
 from draftcell.replication.context import Context
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
+from draftcell.sessions.running_hash import EMPTY, hash_of
 
 LACKING = Verdict([], Finish.NOT_YET)
 
@@ -63,18 +65,18 @@ class Borrower:
         self._helpers = helpers
         self._loop = loop
         self._shunned_until: dict[str, float] = {}
-        self._out: dict[int, Out] = {}
+        self._out: dict[tuple[int, int], Out] = {}  # by serial and leg
         self._serial = scheduler.primary.epoch << 32
         self._ask_at = 0.0
         self._asked: list[str] = []
 
     def tick(self, now: float, neighbours: list[str], max_batch: int) -> None:
         """`neighbours` are the servers to ask: none while the cell's own verifier is enough."""
-        for serial, out in list(self._out.items()):
+        for key, out in list(self._out.items()):
             lender = out.lender
             if now > out.until or (out.due and not lender.up):
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
-                self._settle(self._out.pop(serial), slice(None), [], {})
+                self._settle(self._out.pop(key), slice(None), [], {})
             elif out.due:  # a slow answer may mean that it is lost
                 lender.poll_at = min(lender.poll_at, max(out.overdue_at, lender.polled_at + HEARTBEAT_S))
         if now >= self._ask_at:
@@ -105,14 +107,20 @@ class Borrower:
         self._lend(helper, room, now, offer)
 
     def lent(self, lent: Lent) -> None:
-        if (out := self._out.get(lent.serial)) is not None:
-            if out.lender.up:
-                out.lender.stock.price = lent.price
-            part = slice(lent.first, lent.first + len(lent.verdicts) if lent.more else None)
-            out.answered += len(out.turns[part])
-            if out.answered >= len(out.turns):
-                del self._out[lent.serial]
-            self._settle(out, part, believed(out.hashes[part], out.engine, lent), lent.objections)
+        if (out := self._out.get((lent.serial, lent.leg))) is None:
+            return
+        if out.lender.up:
+            out.lender.stock.price = lent.price
+        part = slice(lent.first, lent.first + len(lent.verdicts) if lent.more else None)
+        turns, verdicts = out.turns[part], believed(out.hashes[part], out.engine, lent)
+        out.answered += len(turns)
+        if out.answered >= len(out.turns):
+            del self._out[lent.serial, lent.leg]
+        going_on = [turns[place] for place in lent.going_on if place < len(turns)]
+        followed = [seat.job is job for seat, job in going_on]
+        self._settle(out, part, verdicts, lent.objections)
+        if any(followed):
+            self._follow_run(out, going_on, followed, (lent.serial, lent.next_leg))
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are nearly due go along, so that a helper's sessions fall into step and share their messages."""
@@ -158,36 +166,47 @@ class Borrower:
         # The process may have been paused since `now`, and deposed meanwhile.
         if not scheduler.serving(self._context.clock.time()):
             return
-        turns, at_once, running = scheduler.take(now, room), list[Turn](), list[Turn]()
-        may_run = offer is None and self._may_run(helper)
-        for turn in turns:
-            waited_for = placement.unserved[turn[0].number] or not turn[1].position
-            (running if may_run and not waited_for else at_once).append(turn)
-        for some, run_s in (at_once, 0.0), (running, RUN_S):
-            if some:
-                borrow = self._borrow(helper, some, run_s, now, offer)
-                borrow.waited_s = 0.0 if waits_s is None else float(waits_s[[seat.number for seat, _ in some]].max())
-                borrow.bidding = not room.due
-                self._context.send(helper.name, borrow)
-
-    def _may_run(self, helper: Helper) -> bool:
-        """Its slots are free, it is quick enough for a run to hold several turns, and no reply must be kept slow."""
-        held_back = helper.outrun or self._scheduler.deadlines.outgrown or self._helpers.leaving
-        return helper.stock.price <= FREE_SLOT and runs_on(helper.stock.speed) and not held_back
-
-    def _borrow(self, helper: Helper, turns: list[Turn], run_s: float, now: float, offer: Offer | None) -> Borrow:
-        """Note the turns as lent, and return the message that lends them."""
-        placement, loans = self._scheduler.placement, []
-        for seat, job in turns:
-            excerpt = helper.excerpt(seat.number, placement.texts[seat.number])
+        run_s = LONGEST_RUN_S if offer is None and self._may_run(helper) else 0.0
+        if run_s:
+            room.drafted_tokens = 0
+        if not (turns := scheduler.take(now, room)):
+            return
+        seats, loans = [seat.number for seat, _ in turns], []
+        for seat, (_, job) in zip(seats, turns, strict=True):
+            excerpt = helper.excerpt(seat, placement.texts[seat])
             loans.append(Loan(excerpt, job.draft, job.parents[: len(job.draft)]))
         self._serial += 1
-        hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
-        overdue_at = now + max(run_s + TICK_S, HEARTBEAT_S)
-        self._out[self._serial] = Out(helper, turns, hashes, helper.engine, overdue_at, until, offer is None)
         borrow = Borrow(self._context.cell, self._serial, offer.sent_at if offer else None, loans, run_s=run_s)
-        borrow.foreign = helper.engine != placement.prefill.engine
-        return borrow
+        borrow.waited_s = 0.0 if waits_s is None else float(waits_s[seats].max())
+        borrow.bidding, borrow.foreign = not room.due, helper.engine != placement.prefill.engine
+        borrow.eager = any(placement.unserved[seat.number] or not job.position for seat, job in turns)
+        hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
+        overdue_at = now + (LEG_S + TICK_S if run_s and not borrow.eager else HEARTBEAT_S)
+        self._out[self._serial, 0] = Out(helper, turns, hashes, helper.engine, overdue_at, until, offer is None)
+        scheduler.controller.outrun[seats] = run_s > 0
+        self._context.send(helper.name, borrow)
+
+    def _follow_run(self, last: Out, turns: list[Turn], followed: list[bool], key: tuple[int, int]) -> None:
+        """The helper has gone on with these turns, so they count as lent again, from the text as it is saved here.
+
+        Only those whose last leg was `followed` count. Any other keeps its old job, so its verdicts are ignored.
+        """
+        scheduler, placement, helper = self._scheduler, self._scheduler.placement, last.lender
+        now, seats = self._context.clock.time(), np.zeros(MAX_SEATS, dtype=bool)
+        for seat, _ in compress(turns, followed):
+            seats[seat.number] = placement.hosted[seat.number] and placement.host[seat.number] == helper.number
+        if not scheduler.serving(now):
+            return
+        taken = dict(scheduler.take(now, Room(len(turns), helper.number, 0, seats, due=True)))
+        hashes = [hash_of(placement.texts[seat.number].tokens) if seat in taken else EMPTY for seat, _ in turns]
+        turns = [(seat, taken.get(seat, job)) for seat, job in turns]
+        scheduler.controller.outrun[[seat.number for seat in taken]] = True
+        self._out[key] = Out(helper, turns, hashes, last.engine, now + LEG_S + TICK_S, now + _patience_s(None), True)
+
+    def _may_run(self, helper: Helper) -> bool:
+        """Its slots are free, it is quick enough for runs, and no reply must be kept slow."""
+        held_back = helper.outrun or self._scheduler.deadlines.outgrown or self._helpers.leaving
+        return helper.stock.price <= FREE_SLOT and runs_on(helper.stock.speed) and not held_back
 
     def _settle(self, out: Out, part: slice, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left

@@ -9,26 +9,45 @@ import numpy as np
 from msgspec.structs import replace
 
 from draftcell.engine.lending.helpers import QUICK_POLL_S, Helper, Helpers
+from draftcell.engine.lending.home_line import HomeLine
+from draftcell.engine.lending.intake import Intake
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.lending.survey import Survey
 from draftcell.engine.limits import Limit
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
-from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHUT_HOSTING_S, failover_s
+from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHORT_PART, SHUT_HOSTING_S, failover_s
 from draftcell.pool.plan import Plan, make_plan
-from draftcell.pool.risks import Risk
+from draftcell.pool.risks import Risk, copied, failover_time_s, guest_budgets
 from draftcell.pool.room import Room, Text
 from draftcell.pool.snapshot import HOME, Surroundings
-from draftcell.protocol.lending import Rank
+from draftcell.protocol.lending import Backlog, Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.phone import Request
+
+
+def _has_time(helper_lost: Risk, text: CachedText) -> bool:
+    """Whether that loss would fit with a newcomer's text, which the risk already has.
+
+    The helper has found room for a short text beside all other cells' guests, by newer figures than this cell's.
+    """
+    if text.own_tokens <= SHORT_PART * helper_lost.budget:
+        return helper_lost.prefill_s <= helper_lost.most_s
+    return helper_lost.fits
 
 
 class Guard:
     """Owns the latest plan, what admission has since spent of it, and the wish for a planned move."""
 
-    def __init__(self, placement: Placement, helpers: Helpers, surroundings: Callable[[], Surroundings]) -> None:
+    def __init__(
+        self,
+        cell: int,
+        placement: Placement,
+        helpers: Helpers,
+        intake: Intake,
+        surroundings: Callable[[], Surroundings],
+    ) -> None:
         self.inheritable_at = inf  # when other verifiers last worked and had room for the sessions' text
         self.most_s = inf  # of prefill, that a failover has time for
         self.move_s = 0.0  # of prefill, that the planned handover would leave to do
@@ -36,6 +55,10 @@ class Guard:
         self.level = inf  # see `RateFloor`
         self.roomy = False  # the cell may seat more than its own verifier could. A site must be able to manage alone.
         self.spreads = True  # see `Snapshot`
+        self._cell = cell
+        self._intake = intake
+        self._line = HomeLine(intake)
+        placement.home_line = self._line.backlog
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -78,9 +101,16 @@ class Guard:
         moving = placement.texts and placement.prefill.needed and self._helpers.has_verifier(successor)
         return not moving or self._ready(now)
 
-    def shut(self, now: float, more: int = 0) -> bool:
-        """New sessions wait for the forecast to fit for as long as a seat is kept. After that they are refused."""
-        return now > self._open_at + SEAT_KEPT_S and len(self._placement.texts) + more > self._too_slow
+    def line(self, engine: int, now: float) -> Backlog:
+        """The least that a new session of that engine would find ahead of it."""
+        placement = self._placement
+        if not placement.prefill.needed or (self._too_slow and not placement.texts):
+            return Backlog()
+        return placement.shortest_line(engine, now)
+
+    def resuming(self, now: float) -> bool:
+        """A session that resumes has found no room, so the next room is for it."""
+        return now < self._resuming_until
 
     def crowded_out(self) -> list[int]:
         """The seats of newcomers whose heirs turned out to have no room for them. They must be refused."""
@@ -97,13 +127,13 @@ class Guard:
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
 
-    def lacks(self, session: bytes, request: Request, now: float, new: bool) -> Limit | None:
+    def lacks(self, session: bytes, request: Request, now: float, new: bool, engine: int) -> Limit | None:
         """What keeps that session out, if anything."""
         placement, prefill = self._placement, self._placement.prefill
         if not prefill.needed or session in placement.seats:
             return None
-        if new and (self.shut(now, more=1) or now < self._resuming_until):
-            return Limit.RESUMES if now < self._resuming_until else Limit.FAILOVER
+        if new and self.resuming(now):
+            return Limit.RESUMES
         text, most, staying = prefill.cache.open(session, request), self._room - sum(self._sent), []
         if self._latest is not None:
             survey, plan = self._latest
@@ -111,11 +141,13 @@ class Guard:
             if now > self._restarting_until:
                 most = min(most, plan.most_peak - sum(self._sent))
         needed, limit = prefill.budget.at_least(text.entry.tokens + text.longest), Limit.CACHE
-        helper = placement.destination(text) if new else None
+        helper = placement.destination(text, engine, now) if new else None
         room = self._room_with(text, helper) if new else None
         if room is not None and not room.fits:
             most = 0
-        if helper is not None and prefill.budget.peak + needed <= most:
+        if helper is not None and engine != prefill.engine and helper.stock.room < needed:
+            fits = False
+        elif helper is not None and prefill.budget.peak + needed <= most:
             fits = True
             self._sent[-1] += needed
         elif new and placement.own.leaving and not staying and self.move_s > MARGIN**2 * MOVE_S:
@@ -125,6 +157,8 @@ class Guard:
             fits = fits or (not new and placement.find_refuge(text, staying))
         if fits and new:
             self._spend(session, text, room, now)
+            if helper is None:
+                self._line.joined(text)
         prefill.close(text, now)
         self._held_at = self._held_at if fits else now
         if not (fits or new):
@@ -208,7 +242,8 @@ class Guard:
             self._helpers.changed |= answered and now > self._reviewed_at + QUICK_POLL_S
             return False
         if budget.started != self._started:  # another cell of this server has spent from the same time
-            self._others_s, self._started = sum(self._surroundings().others_s), budget.started
+            self._others_s = sum(self._surroundings().others_s) + plan.failover.beside_s
+            self._started = budget.started
         cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
         # No refusal could make so slow a verifier's forecast fit, and only its batches show that it has become quicker.
         alone, failover = self._too_slow and not self._admitted(), plan.failover.admitting(cold)
@@ -221,7 +256,9 @@ class Guard:
         risks = ((row, plan.lost[row]) for row in plan.lost.keys() & {*host, HOME} if host)
         lost = {row: risk.admitting(survey.cold(seat, text, risk.heirs)) for row, risk in risks}
         both = [risk.admitting(survey.cold(seat, text, risk.heirs)) for risk in plan.with_standby]
-        if not all(risk.fits for risk in (*lost.values(), *both * (not alone))):
+        if not all(_has_time(risk, text) for risk in lost.values()):
+            return False
+        if not (alone or all(risk.fits for risk in both)):
             return False
         # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
         if at_home and (self._ready(now) or now < self._ready_at + MOVE_S or now > self._nearest[1] + COPY_S):
@@ -232,6 +269,8 @@ class Guard:
         budget.started = self._started = budget.started + at_home
         plan.lost, plan.with_standby, self._held_at = plan.lost | lost, both, held_at
         self._admitted_at = now
+        if at_home:
+            self._line.started(text, cold, now)
         return True
 
     def _admitted(self) -> int:
@@ -272,8 +311,9 @@ class Guard:
         helpers.changed = placement.homeless = False
         eased = self.hosted and placement.least_hosting_s == SHUT_HOSTING_S  # until the last of those guests has gone
         around.shut = eased or (around.shut and self.roomy and now > self._admitted_at + SEAT_KEPT_S)
-        survey = Survey(placement, helpers.up(), around, self._successor * (now < self._wanted_at + MOVE_S), now)
+        survey = Survey(placement, helpers, around, self._successor * (now < self._wanted_at + MOVE_S), now)
         self._latest = survey, plan = survey, make_plan(survey.pool)
+        self.most_s = failover_time_s(survey.pool)
         self.move_s, self.outgrown = plan.move.prefill_s, plan.outgrown
         self._move_text(survey, plan, now)
         if homeless:
@@ -282,6 +322,7 @@ class Guard:
         helpers.planned = True
         self._confirm(survey, plan)
         self._limit_admission(around, plan, now)
+        self._review_line(plan, now)
 
     def _move_text(self, survey: Survey, plan: Plan, now: float) -> None:
         placement, helpers, seats = self._placement, [None, *survey.helpers], survey.seats.tolist()
@@ -306,7 +347,9 @@ class Guard:
         lendable = offering[:, None] & (pool.cold <= pool.top_ups[:, None]) & (pool.host == HOME)
         standbys = set(filter(self._helpers.has_verifier, pool.cell.standbys))
         unheard = not standbys <= set(pool.names)  # it may still be the warmer, and this server deaf
+        budgets, warm = guest_budgets(pool).tolist(), copied(pool).tolist()
         for row, helper in enumerate(survey.helpers, start=1):
+            helper.budget, helper.copied = (int(budgets[row]) if budgets[row] < inf else None), int(warm[row])
             cold = bool(plan.slow[row]) or (helper.cold and unheard)
             helper.most_sessions = int(most) if (most := plan.most_sessions[row]) < inf else None
             helper.may_host, helper.lendable[:] = bool(pool.may_host[row]), False
@@ -325,7 +368,8 @@ class Guard:
     def _limit_admission(self, around: Surroundings, plan: Plan, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
         placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
-        placement.recovery_s, self._others_s, self._refused = plan.failover.prefill_s, sum(around.others_s), inf
+        placement.recovery_s, self._refused = plan.failover.prefill_s, inf
+        self._others_s = sum(around.others_s) + plan.failover.beside_s
         self._sent.append(0)
         self.spreads = pool.spreads or not pool.lenders.any()
         self.roomy = pool.load < 1 / 2 and not around.on_site and self.spreads
@@ -350,3 +394,17 @@ class Guard:
             self._nearest = inf, inf
         elif plan.move.prefill_s < self._nearest[0] - MOVE_S and now <= self._nearest[1] + COPY_S:
             self._nearest = plan.move.prefill_s, now
+
+    def _review_line(self, plan: Plan, now: float) -> None:
+        """Say what this server's loss leaves room for: to its own newcomers, and to its verifier's guests."""
+        placement, failover = self._placement, plan.failover
+        budget = free = for_guests = inf
+        if failover.heirs.any():
+            budget = self.most_s * float(failover.rates.sum())
+            free = min(risk.free for risk in (failover, *plan.with_standby))
+            for_guests = failover.free + failover.beside
+        self._intake.leave_room(self._cell, for_guests, now)
+        one_more = failover.admitting(0)
+        seats = np.flatnonzero(placement.unadmitted & (placement.host == HOME)).tolist()
+        shut = not (self._has_turn(one_more) and one_more.fits)
+        self._line.review([placement.texts[seat] for seat in seats], budget, free, shut, now)

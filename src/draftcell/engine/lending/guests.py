@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 
+from draftcell.engine.lending.intake import Intake
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import Verdict
@@ -27,6 +28,7 @@ class GuestCell:
     swept: int = 0  # the count of sweeps at that poll
     cold: bool = True
     sessions: int = 0  # that it counts on this verifier to check
+    declined: list[bytes] = field(default_factory=list)  # its newcomers, until it has been told
     kept_at: float | None = None  # when it said that its replies may have too few other verifiers of their engine
 
 
@@ -35,6 +37,7 @@ class GuestTexts:
 
     def __init__(self, prefill: Prefill) -> None:
         self.cells = defaultdict[int, GuestCell](GuestCell)
+        self.intake = Intake(prefill, self._hosted)
         self._prefill = prefill
         self._queue = prefill.queue
         self._sweeps, self._sweep_at = 0, 0.0
@@ -91,17 +94,45 @@ class GuestTexts:
         self.count_on(warm.cell, warm.kept, now)
         for session in warm.forget:
             self.forget(warm.cell, session, now)
+        if warm.planned:
+            self.intake.told(warm.cell, warm.budget, warm.copied, now)
         for excerpt, rank, within_s in warm.orders:
             if (text := self.extend(warm.cell, excerpt, now)) is not None:
-                queue.add(text, Rank(rank), now + within_s)
-                if rank <= Rank.NEW and within_s != AT_ONCE:  # it will be checked here
-                    if rank == Rank.NEW and now >= text.live_until:  # so that this very answer shows the room as taken
-                        self._prefill.budget.peak += self._prefill.budget.at_least(text.entry.tokens + text.longest)
-                    text.live_until = now + max(within_s, 0) + LIVE_S
+                self._order(warm.cell, text, Rank(rank), within_s, excerpt.session in warm.newcomers, now)
+        self._release(now)
+        held = self.intake.held
         return {
-            session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) else Rank.NONE)
+            session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) or text in held else Rank.NONE)
             for session, text in guest.texts.items()
         }
+
+    def _order(self, cell: int, text: CachedText, rank: Rank, within_s: float, newcomer: bool, now: float) -> None:
+        self.intake.held.pop(text, None)
+        if not newcomer or now < text.live_until:
+            self._queue.add(text, rank, now + within_s)
+        elif not self.intake.offer(cell, text, now + within_s, now):
+            self._decline(cell, text, now)
+            return
+        if rank <= Rank.NEW and within_s != AT_ONCE:  # it will be checked here
+            if rank == Rank.NEW and now >= text.live_until:  # so that this very answer shows the room as taken
+                self._prefill.budget.peak += self._prefill.budget.at_least(text.entry.tokens + text.longest)
+            text.live_until = now + max(within_s, 0) + LIVE_S
+
+    def _decline(self, cell: int, text: CachedText, now: float) -> None:
+        self.cells[cell].declined.append(text.entry.key)
+        self.forget(cell, text.entry.key, now)
+
+    def _release(self, now: float) -> None:
+        for cell, text in self.intake.release(now) if self.intake.held else ():
+            self._decline(cell, text, now)
+
+    def _hosted(self, now: float) -> dict[int, int]:
+        """By cell, the tokens that another verifier would need if it had none of the texts that are checked here."""
+        tokens, held = {}, self.intake.held
+        for cell, guest in self.cells.items():
+            live = (text for text in guest.texts.values() if now < text.live_until and text not in held)
+            tokens[cell] = sum([text.own_tokens + len(text.tokens) for text in live])
+        return tokens
 
     def keep(self, cell: int, text: CachedText, now: float, hosted: bool) -> None:
         """This server has stopped leading the cell. The next primary counts on it for the texts that are `hosted`."""
@@ -123,6 +154,7 @@ class GuestTexts:
     def forget(self, cell: int, session: bytes, now: float) -> None:
         self._finished.pop((cell, session), None)
         if (text := self.cells[cell].texts.pop(session, None)) is not None:
+            self.intake.held.pop(text, None)
             self._prefill.close(text, now)
 
     def forget_cell(self, cell: int, now: float) -> None:
@@ -151,6 +183,7 @@ class GuestTexts:
         return sum(now < text.live_until for guest in self.cells.values() for text in guest.texts.values())
 
     def tick(self, now: float) -> None:
+        self._release(now)
         if now < self._sweep_at:
             return
         self._sweeps, self._sweep_at = self._sweeps + 1, now + STATUS_EVERY_S

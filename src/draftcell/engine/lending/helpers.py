@@ -23,6 +23,7 @@ from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
 
 POOL = 32  # verifiers
+SPENT_S = 900.0  # after a verifier's loss, for which it counts as present for the next one's 2 s
 MISSED = 1 / 8
 CALM_POLLS_S = 16
 QUICK_POLL_S = HEARTBEAT_S / 2  # while a phone waits for the helper's prefill
@@ -58,6 +59,10 @@ class Helper:
         self.may_host = False  # another verifier could make up for its loss in time
         self.outrun = False  # see `Plan`
         self.orders: dict[int, tuple[Rank, float]] = {}  # for the next poll, with their deadlines
+        self.newcomers: set[int] = set()  # of those, the seats that it may decline
+        self.budget: int | None = None  # see `Warm`
+        self.copied = 0
+        self.worked: tuple[float, Speed] | None = None  # when it last said that it worked, unless it was leaving
         self.unwanted: dict[bytes, None] = {}
         self.cold = False  # another standby would make a much quicker primary
         self.claim = self.hope = 0  # see `Warm`
@@ -109,6 +114,7 @@ class Helper:
     def clear(self, seat: int) -> None:
         self.warm[seat], self.rank[seat], self.lendable[seat] = NOTHING, Rank.NONE, False
         self.orders.pop(seat, None)
+        self.newcomers.discard(seat)
         self.known.pop(seat, None)
 
     def excerpt(self, seat: int, text: CachedText) -> Excerpt:
@@ -163,6 +169,11 @@ class Helpers:
     def up(self) -> list[Helper]:
         return [helper for helper in self._followed.values() if helper.up]
 
+    def lately_lost(self, now: float) -> list[tuple[str, Speed]]:
+        """The verifiers that have stopped without a drain, while the room that was kept for that may be spent."""
+        stopped = ((helper.name, helper.worked) for helper in self._followed.values() if not helper.up)
+        return [(name, worked[1]) for name, worked in stopped if worked and now < worked[0] + SPENT_S]
+
     def seek(self, names: list[str], now: float) -> None:
         """Follow these too, for their engines."""
         if (names := [name for name in names if name != self._context.me.name]) != self._sought:
@@ -204,6 +215,8 @@ class Helpers:
         self.changed |= helper.up != stock.working
         helper.take_stock(stock, seats)
         helper.stock_since = helper.polled_at
+        if stock.working:
+            helper.worked = None if stock.leaving else (helper.polled_at, stock.speed)
         helper.round_trip_s = self._context.round_trip_s(name)
         rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
         if rank < Rank.NONE or not helper.up:
@@ -224,8 +237,9 @@ class Helpers:
         brief = self.leaving and helper.sessions > 0
         state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief
         warm = Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state, helper.hope, helper.brings)
-        warm.planned = self.planned
         warm.batch_s = self.batch_s
+        warm.planned, warm.budget, warm.copied = self.planned, helper.budget, helper.copied
+        warm.newcomers, helper.newcomers = [texts[seat].entry.key for seat in helper.newcomers], set()
         self._context.send(helper.name, warm)
         helper.poll, helper.polled_at, helper.poll_at, helper.orders, helper.unwanted = self._polls, now, inf, {}, {}
 

@@ -1,16 +1,12 @@
 """Checking other cells' sequences on this server's verifier.
 
 A lender commits nothing and keeps nothing but text that the borrower also has, so losing it costs only time.
-While its batches have slots to spare, a loan *runs on* for several of them, and its tokens are returned together.
 """
 
-from array import array
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
 from copy import copy
-from dataclasses import dataclass, field
 from math import inf
-from typing import cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,20 +14,21 @@ from msgspec.structs import replace
 from draftcell.control.estimates.cost import DELAY_SMOOTHING, LONGEST_WAIT_S, RESERVE_S, VerifierCost
 from draftcell.control.estimates.crowd import Floats, Ints
 from draftcell.engine.lending.guests import LIVE_S, GuestTexts
+from draftcell.engine.lending.loans import Guest, Guests
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT, Job, Verdict
 from draftcell.pool.copies import LEAVE_WITHIN_S
-from draftcell.pool.forecast import RUN_S
+from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S
 from draftcell.ports import Clock
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.lending import Borrow, Lent, Rank, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
 from draftcell.protocol.phone import Finish
-from draftcell.sessions.running_hash import EMPTY, hash_at
+from draftcell.sessions.running_hash import EMPTY
 from draftcell.sessions.session import TOKEN_BYTES
 
 MOST_WAITING_BATCHES = 3
@@ -39,34 +36,6 @@ DEAREST = 50.0  # tokens for a slot; only a turn that is due outbids it
 PRICE_STEP = 0.05  # at a batch with twice the winners that are wanted
 WANTED = 1.1  # winners for each slot. Guests come in lumps, so with just one many batches would have room.
 TOP_UPS = 2  # a borrower's knowledge of the cache is a little old
-
-
-@dataclass(eq=False)
-class Guests:
-    """The sequences of one loan. None stands for one whose text is not here."""
-
-    server: str
-    cell: int
-    serial: int
-    loans: list[tuple[CachedText, Job] | None]
-    until: float
-    due_at: float = inf
-    wanted_at: float = inf
-    first: int = 0  # of the loan's sequences, if it was split between batches
-    more: bool = False  # the rest of them will be answered later
-    run_until: float = -inf  # see `Borrow.run_s`
-    verdicts: dict[int, Verdict] = field(default_factory=dict)  # the latest of each sequence, by its place
-    running_on: list[int] | None = None  # the places that are in the batch, unless that is the loan's first
-
-    def jobs(self) -> dict[int, Job]:
-        """Those in its latest batch, by their places."""
-        places = range(len(self.loans)) if self.running_on is None else self.running_on
-        return {place: loan[1] for place in places if (loan := self.loans[place]) is not None}
-
-
-def _may_run_on(job: Job, verdict: Verdict) -> bool:
-    """It had no draft, and its reply goes on. One whose grammar took time ends, so that its phone is charged."""
-    return not job.draft and len(verdict.tokens) == 1 and not verdict.finish and not verdict.spent_s
 
 
 class Lender:
@@ -94,6 +63,8 @@ class Lender:
         self._offered = deque[Guests](maxlen=2 * MOST_WAITING_BATCHES)  # for spare slots
         self._due = deque[Guests](maxlen=MAX_SEATS)  # whose text is cached only here
         self._runs: list[Guests] = []  # between two batches
+        self._answers: list[tuple[str, Lent]] = []  # with their servers. A leg's must not overtake the one before.
+        self._legs = 0  # so far, which numbers them
 
     @property
     def due(self) -> int:
@@ -143,6 +114,8 @@ class Lender:
             self._prefill.pace.be_brief(self._clock.time())
         texts = self.texts.warm(warm, self._clock.time())
         stock = self.summary(warm.cell, sessions, leaving)
+        guest = self.texts.cells[warm.cell]
+        stock.declined, guest.declined = guest.declined, []
         return replace(stock, poll=warm.poll, texts=texts, working=working, spoken_for=spoken_for)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
@@ -155,6 +128,9 @@ class Lender:
         stock.leaving_s = self._leave_by - now if leaving else None
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
         stock.engine, stock.owed = self.engine, prefill.budget.owed(cell, now)
+        intake = self.texts.intake
+        intake.sessions = sessions + self.hosted
+        stock.line, stock.uncopied = intake.line(now), intake.uncopied(now, but=cell)
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:
@@ -164,7 +140,7 @@ class Lender:
         """Without lending, only sessions that `began` in a cell which this server has led ever since are checked."""
         now = self._clock.time()
         self._return_outdated(server, borrow)
-        loans: list[tuple[CachedText, Job] | None] = []
+        loans: list[Guest | None] = []
         for loan in borrow.loans:
             text = self.texts.extend(borrow.cell, excerpt := loan.excerpt, now)
             if text is None or not (began is None or borrow.foreign or any(excerpt.session in each for each in began)):
@@ -173,14 +149,17 @@ class Lender:
             if borrow.offered_at is None:  # it alone checks the session, so it must keep the text
                 text.live_until = now + LIVE_S
             position = excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
-            loans.append((text, Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)))
+            job = Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)
+            loans.append(Guest(text, job, position))
         if borrow.offered_at is None:
             due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s
             # A bid falls due as it waits, or later turns that are due could pass it for the whole reserve.
             wanted_at = (now + LONGEST_WAIT_S - borrow.waited_s if borrow.bidding else due_at) - RESERVE_S
             times = now + LONGEST_WAIT_S, due_at, wanted_at
             group = Guests(server, borrow.cell, borrow.serial, loans, *times)
-            group.run_until = now + min(borrow.run_s, RUN_S) if borrow.run_s else -inf
+            if borrow.run_s:
+                group.run_until = now + min(borrow.run_s, LONGEST_RUN_S)
+                group.answer_by = now if borrow.eager else now + LEG_S
             self._due.append(group)
             self._due = deque(sorted(self._due, key=lambda group: group.wanted_at), MAX_SEATS)
         else:
@@ -208,66 +187,86 @@ class Lender:
 
     def take_runs(self, space: Space) -> list[Guests]:
         """Loans that go on in the slots that are left. One that finds none is answered."""
-        runs, self._runs, taken = self._runs, [], []
+        runs, self._runs, taken, cache = self._runs, [], [], self._prefill.cache
         may_grow = self._prefill.budget.may_grow == NO_LIMIT
         for group in runs:
-            jobs, group.running_on = group.jobs(), []
-            for place, job in jobs.items():
-                verdict = group.verdicts[place]
-                fits = may_grow and space.slots > 0 and space.tokens > 0
-                if fits and _may_run_on(job, verdict) and self._prefill.cache.run_on(job, verdict.tokens, space):
-                    group.running_on.append(place)
-            if group.running_on:
+            guests, group.in_batch = group.in_batch, []
+            for guest in guests:
+                fits = may_grow and space.slots > 0 and space.tokens > 0 and guest.text in cache.texts
+                if fits and guest.verdict and guest.may_run_on and cache.run_on(guest.job, guest.verdict.tokens, space):
+                    group.in_batch.append(guest)
+            if group.in_batch:
                 taken.append(group)
             else:
-                self.send([group])
+                self._end_leg(group)
+                self.send_answers()
         return taken
 
     def end_runs(self, now: float = inf) -> None:
-        """Answer the loans that are between two batches, if their time is up by then."""
-        if self._runs:
-            ended = [group for group in self._runs if group.run_until <= now]
-            self._runs = [group for group in self._runs if group.run_until > now]
-            self.send(ended)
+        """Answer the loans that are between two batches, if their legs are over by then."""
+        for group in [group for group in self._runs if group.answer_by <= now]:
+            self._runs.remove(group)
+            self._end_leg(group)
+            self.send_answers()
 
-    def settle(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> list[Guests]:
-        """Take a batch's verdicts. Returns the loans that are to be answered, and keeps those that may run on."""
-        next_ends_at, ended = self._clock.time() + self._cost.usual_s, []
+    def settle(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
+        """Take a batch's verdicts, and keep the loans that may run on. The answers wait for `send_answers`."""
+        now = self._clock.time()
+        next_ends_at = now + self._cost.usual_s
         for group in guests:
-            for place in group.jobs():
-                group.verdicts[place] = next(verdicts)
-                self.sequences += 1
-            if next_ends_at <= group.run_until:
+            group.take_verdicts(verdicts)
+            self.sequences += len(group.in_batch)
+            if next_ends_at <= group.answer_by:
                 self._runs.append(group)
-            else:
-                ended.append(group)
-        return ended
+                continue
+            lent = self._end_leg(group)
+            if now + LEG_S / 2 <= group.run_until:
+                self._begin_leg(group, lent, now)
 
     def answer(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
-        self.send(self.settle(guests, verdicts))
+        self.settle(guests, verdicts)
+        self.send_answers()
 
-    def send(self, guests: list[Guests]) -> None:
-        """Each sequence's tokens go together, with the hash of the text that the first of them followed."""
-        for group in guests:
-            lent = Lent(group.cell, group.serial, [], price=self.price, engine=self.engine.identity)
-            lent.first, lent.more = group.first, group.more
-            for place, loan in enumerate(group.loans):
-                if loan is None:
-                    lent.verdicts.append(([], Finish.NOT_YET))
-                    lent.hashes.append(EMPTY)
-                    continue
-                verdict, (text, job) = group.verdicts[place], loan
-                position = job.position - job.ran
-                if job.ran:
-                    verdict = replace(verdict, tokens=[*job.tokens[position:], *verdict.tokens])
-                lent.verdicts.append((verdict.tokens, verdict.finish))
-                lent.hashes.append(hash_at(cast("array[int]", job.tokens), position))
-                if verdict.spent_s:
-                    lent.spent_s[job.session] = verdict.spent_s
-                if not verdict.tokens:
-                    lent.objections[job.session] = self._prefill.objection(job.request)
-                self.texts.checked(group.cell, text, position, verdict)
-            self._send(group.server, lent)
+    def send_answers(self) -> None:
+        answers, self._answers = self._answers, []
+        for server, lent in answers:
+            self._send(server, lent)
+
+    def _end_leg(self, group: Guests) -> Lent:
+        """Each sequence's tokens go together. One that found no slot in the whole leg counts as late."""
+        lent = Lent(group.cell, group.serial, [], price=self.price, engine=self.engine.identity)
+        lent.first, lent.more, lent.leg = group.first, group.more, group.leg
+        self._answers.append((group.server, lent))
+        for guest in group.loans:
+            if guest is None:
+                lent.verdicts.append(([], Finish.NOT_YET))
+                lent.hashes.append(EMPTY)
+                continue
+            (verdict, text_hash), job = guest.gained(), guest.job
+            lent.verdicts.append((verdict.tokens, verdict.finish))
+            lent.hashes.append(text_hash)
+            if verdict.spent_s:
+                lent.spent_s[job.session] = verdict.spent_s
+            if not verdict.tokens:
+                late = job.position < guest.start
+                lent.objections[job.session] = "" if late else self._prefill.objection(job.request)
+            if verdict.tokens or not group.leg:
+                self.texts.checked(group.cell, guest.text, guest.start, verdict)
+        return lent
+
+    def _begin_leg(self, last: Guests, lent: Lent, now: float) -> None:
+        """The answer says which of its sequences go on, so that their primary counts them as lent again."""
+        going_on = [guest for guest in last.in_batch if guest.may_run_on]
+        if not going_on:
+            return
+        self._legs += 1
+        lent.next_leg = self._legs
+        lent.going_on = [place for place, guest in enumerate(last.loans) if guest in going_on]
+        for guest in going_on:
+            guest.start, guest.text.live_until = guest.job.position + 1, now + LIVE_S
+        leg = Guests(last.server, last.cell, last.serial, [*going_on], last.until, leg=self._legs, in_batch=going_on)
+        leg.run_until, leg.answer_by = last.run_until, now + LEG_S
+        self._runs.append(leg)
 
     def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
         """The rest of a loan waits for the next batch, since a turn that goes back loses two. An offer's goes back."""
@@ -277,21 +276,22 @@ class Lender:
             group = waiting.popleft()
             count = slots if space.now <= group.until else 0
             rest, loans, group.loans = copy(group), group.loans[:count], []
-            rest.verdicts = {}
             for loan in loans:
-                if loan is not None and self._lacks(*loan, most_prefill):
+                if loan is not None and self._lacks(loan.text, loan.job, most_prefill):
                     loan = None
-                elif loan is not None and not self._check(*loan, most_prefill, space):
+                elif loan is not None and not self._check(loan.text, loan.job, most_prefill, space):
                     break
                 group.loans.append(loan)
             if waiting is self._due and 0 < len(group.loans) == count < len(rest.loans):
                 rest.loans, rest.first, group.more = rest.loans[count:], rest.first + count, True
                 waiting.appendleft(rest)
             slots -= len(group.loans)
-            if any(group.loans):
+            group.in_batch = [guest for guest in group.loans if guest is not None]
+            if group.in_batch:
                 taken.append(group)
             else:
-                self.send([group])
+                self._end_leg(group)
+                self.send_answers()
         return taken
 
     def _check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:

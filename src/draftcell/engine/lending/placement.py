@@ -5,10 +5,11 @@ has no turn until it is out. A session is *foreign* if it belongs to another eng
 home, and no helper but one of its engine may have it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import islice
 from math import inf
 from typing import NamedTuple
+from zlib import crc32
 
 import numpy as np
 
@@ -21,15 +22,17 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
 from draftcell.engine.seating.seat import Turn
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import LEAST_HOSTING_S, hosting, turn_s
+from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, hosting, turn_s
+from draftcell.pool.line import LINE_S
 from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.lending import Rank, Stock
+from draftcell.protocol.lending import Backlog, Rank, Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
 MOST_OBJECTORS = 2
+MOST_OFFERS = 3  # of one newcomer, to helpers
 HERE = ""  # the engine at home, among a session's objectors
 
 
@@ -44,6 +47,27 @@ class Cached(NamedTuple):
 def _needs(helper: Helper, text: CachedText) -> int:
     """Of the helper's cache, for the whole reply."""
     return text.entry.tokens + text.longest + sum(p.tokens for p in text.shared if p.key not in helper.stock.prefixes)
+
+
+def _crowding_s(line: Backlog) -> float:
+    """What a line counts for against a verifier. A short one is as good as none, and text stays near its own cell."""
+    return max(line.wait_s - LINE_S / 3, 0.0) + max(line.used - MARGIN, 0.0)
+
+
+def _least_loaded(helpers: list[Helper], session: bytes) -> Helper:
+    """The better of two that the session's id picks. Many cells go by the same old figures, and would all pick one.
+
+    If both of those are crowded, it is the best of all.
+    """
+
+    def load(helper: Helper) -> float:
+        return helper.stock.line.wait_s + helper.stock.line.used + helper.round_s
+
+    drawn = crc32(session)
+    first = drawn % len(helpers)
+    second = (first + 1 + (drawn >> 16) % max(len(helpers) - 1, 1)) % len(helpers)
+    best = min(helpers[first], helpers[second], key=load)
+    return min(helpers, key=load) if _crowding_s(best.stock.line) else best
 
 
 class Placement:
@@ -71,11 +95,14 @@ class Placement:
         self.began: dict[bytes, None] = {}  # the latest sessions to begin here, less those that have ended here
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.full: Callable[[], bool] = bool  # any further seat is one that a helper gives
+        self.home_line: Callable[[float], Backlog] = lambda now: Backlog()  # that a newcomer would find at home
+        self.declined: dict[int, Backlog] = {}  # the seats of newcomers whom no verifier would take, and why
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.prefill, self.me = prefill, helpers.me
         self._helpers = helpers
         self._left_s = left_s
         self._objectors: dict[int, set[str]] = {}  # those whose engines have failed on a session
+        self._tries: dict[int, list[Helper]] = {}  # by newcomer, those that have declined it
         self._refuges: dict[bytes, Helper] = {}
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
@@ -148,15 +175,14 @@ class Placement:
         self.unadmitted[seat] = new and self.prefill.needed
         alone_s = text.missing() / self.prefill.pace.tokens(1)  # so that among new ones the short go first
         text.deadline = now + (alone_s - ahead_s if new else PROMISED_RESUME_S - LONGEST_WAIT_S)
-        helper = self.destination(text) if new and text.own_missing() else self._refuges.pop(text.entry.key, None)
-        if new and self.foreign[seat]:
-            able = (each for each in self._helpers.up() if each.engine == self.engines[seat])
-            helper = min(able, key=lambda each: (each.stock.leaving, each.turn_s), default=None)
+        helper = self._refuges.pop(text.entry.key, None)
+        if new:
+            cached_here = not (text.own_missing() or self.foreign[seat])
+            helper = None if cached_here else self.destination(text, int(self.engines[seat]), now)
         was = self.cached_at.get(text.entry.key, Cached())
         kept_away = self.foreign[seat] or was.stays or (was.host and self.at_home > self.most_at_home)
         if helper is not None:
-            self.assign(seat, helper)
-            helper.stock.room -= self.prefill.budget.at_least(_needs(helper, text))
+            self._send_to(helper, seat)
         elif new or (not kept_away and text.missing() <= self._allowance(seat, self.prefill.pace.top_up)):
             self.assign(seat, None)
         elif self.cached_at.pop(text.entry.key, None):
@@ -164,19 +190,70 @@ class Placement:
         else:
             self._unhost(seat)
 
-    def destination(self, text: CachedText) -> Helper | None:
-        """Where a new session should start. None stands for home, where a long text needs no second copy."""
-        pace = self.prefill.pace
-        long = self.invited and text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2)
-        if not self.invited or (long and not self.full()):
+    def _send_to(self, helper: Helper, seat: int) -> None:
+        """Until the helper's next answer, its figures are taken to have grown by this text."""
+        text, stock = self.texts[seat], helper.stock
+        self.assign(seat, helper)
+        stock.room -= self.prefill.budget.at_least(_needs(helper, text))
+        added_s = min(text.own_tokens / stock.speed.tokens_s, LINE_S / 2)
+        used = stock.line.used + text.own_tokens / max(helper.budget or inf, 1)
+        stock.line = Backlog(stock.line.prefill_s + added_s, stock.line.room_s, used)
+
+    def takers(self, engine: int) -> list[Helper]:
+        """The helpers on which a new session of that engine may start."""
+        if engine == self.prefill.engine:
+            return [helper for helper in self.invited if helper.engine == engine and helper.up]
+        able = [helper for helper in self._helpers.up() if helper.engine == engine]
+        return [helper for helper in able if not helper.stock.leaving] or able
+
+    def shortest_line(self, engine: int, now: float) -> Backlog:
+        """Of the verifiers on which a new session of that engine may start."""
+        lines = [helper.stock.line for helper in self.takers(engine)]
+        if engine == self.prefill.engine:
+            lines.append(self.home_line(now))
+        return min(lines, key=lambda line: line.wait_s, default=Backlog())
+
+    def destination(self, text: CachedText, engine: int, now: float, but: Container[Helper] = ()) -> Helper | None:
+        """Where a new session should start. None stands for home, or for nowhere if it is of another engine."""
+        takers = [helper for helper in self.takers(engine) if helper not in but]
+        if not takers:
             return None
-        most = self.prefill.budget.at_least(text.prompt_tokens + text.longest)
-        needed = most + self.prefill.budget.kept
-        able = (helper for helper in self.invited if helper.engine == self.prefill.engine)
-        roomy = (h for h in able if h.stock.room >= max(needed, most + h.stock.owed * (not self.own.leaving)))
-        best = min(roomy, key=lambda helper: helper.turn_s, default=None)
-        cramped = self.prefill.budget.room < needed + self.own.owed
-        return best if best is not None and (cramped or self.quicker(best)) else None
+        budget = self.prefill.budget
+        most = budget.at_least(text.prompt_tokens + text.longest)
+        owed = 0 if self.own.leaving else 1
+        roomy = [helper for helper in takers if helper.stock.room >= most + max(budget.kept, helper.stock.owed * owed)]
+        if engine != self.prefill.engine:
+            return _least_loaded(roomy or takers, text.entry.key)
+        best = min(roomy, key=lambda helper: helper.turn_s + _crowding_s(helper.stock.line), default=None)
+        if best is None:
+            return None
+        here_s, there_s = _crowding_s(self.home_line(now)), _crowding_s(best.stock.line)
+        if here_s > there_s + LINE_S / 4:
+            return best
+        pace = self.prefill.pace
+        long = text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2)
+        if long and not self.full():  # at home it needs no second copy
+            return None
+        cramped = budget.room < most + budget.kept + self.own.owed
+        return best if cramped or (self.quicker(best) and there_s <= here_s) else None
+
+    def _offer_again(self, seat: int, last: Helper, now: float) -> None:
+        """That helper has declined the newcomer. She is offered to another whose line is short, or else refused."""
+        text, engine, tried = self.texts[seat], int(self.engines[seat]), self._tries.setdefault(seat, [])
+        tried.append(last)
+        last.clear(seat)
+        helper = self.destination(text, engine, now, but=tried) if len(tried) < MOST_OFFERS else None
+        if helper is not None and helper.stock.line.wait_s <= LINE_S:
+            self._send_to(helper, seat)
+        elif engine == self.prefill.engine and self.home_line(now).wait_s <= LINE_S and self.has_room(text, now):
+            self.assign(seat, None)
+        else:
+            self.declined[seat] = last.stock.line
+
+    def has_room(self, text: CachedText, now: float) -> bool:
+        """At home, for a newcomer that was meant for a helper."""
+        budget = self.prefill.budget
+        return not self.own.leaving and not self.full() and budget.admits(text, True, inf, now)
 
     def quicker(self, helper: Helper) -> bool:
         """A session would have its turns sooner there than at home."""
@@ -209,6 +286,8 @@ class Placement:
         self.hosted[seat], self.unserved[seat] = cached or not self.prefill.needed, orphan or not cached
         if not self.hosted[seat]:
             helper.order(seat, len(text.tokens), self._rank(seat), text.deadline)
+            if self.unadmitted[seat]:
+                helper.newcomers.add(seat)
 
     def copy(self, seat: int, helper: Helper | None, rank: Rank, deadline: float) -> None:
         """Have that verifier prefill the text, though it is not the host."""
@@ -243,7 +322,7 @@ class Placement:
             self._leave_home(seat)
             self.ready[seat], self.host[seat] = True, HOME
             self.hosted[seat] = self.unadmitted[seat] = False
-            for table in self._unclaimed_until, self._objectors, self.on_trial:
+            for table in self._unclaimed_until, self._objectors, self.on_trial, self._tries, self.declined:
                 table.pop(seat, None)
             self.passed_on[seat] = self.foreign[seat]
             self.swapped.discard(seat)
@@ -329,10 +408,13 @@ class Placement:
         self.ready[seat], self.host[seat], self.hosted[seat] = ready, HOME, False
         text.live_until = self._unclaimed_until.get(seat, inf)
 
-    def stocked(self, name: str, stock: Stock) -> None:
+    def stocked(self, name: str, stock: Stock, now: float) -> None:
         """A helper has said what it holds, so some of its sessions may now have turns."""
         if (helper := self._helpers.answered(name, stock, self.seats)) is None:
             return
+        for seat in (self.seats[session] for session in stock.declined if session in self.seats):
+            if self.host[seat] == helper.number and self.unadmitted[seat]:
+                self._offer_again(seat, helper, now)
         for seat in np.flatnonzero((self.host == helper.number) & (self.engines != helper.engine)).tolist():
             self.lacking(helper, seat)
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():

@@ -6,7 +6,7 @@ from itertools import compress
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.engine.lending.helpers import Helper
+from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.prefill.text import CachedText, Entry
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot, Surroundings
@@ -19,7 +19,8 @@ class Survey:
     A shared part that one session uses counts as that session's own text.
     """
 
-    def __init__(self, placement: Placement, helpers: list[Helper], around: Surroundings, successor: str, now: float):
+    def __init__(self, placement: Placement, followed: Helpers, around: Surroundings, successor: str, now: float):
+        helpers = followed.up()
         texts, stocks = list(placement.texts.values()), [placement.own, *(helper.stock for helper in helpers)]
         self.helpers, self.seats = helpers, np.array(list(placement.texts), dtype=np.int64)
         parents, users, seats = [text.entry.parent for text in texts], Counter[Entry](), self.seats
@@ -87,6 +88,7 @@ class Survey:
             least_room=placement.prefill.budget.key_tokens,
             me=placement.me,
             new_prefixes=self._lacked(self._common - in_use),
+            lately_lost=followed.lately_lost(now),
         )
 
     def _lacked(self, parts: set[Entry]) -> Floats:

@@ -99,7 +99,8 @@ class Cache:
                 each.senders.add(request.user)
         prompt_tokens, reply = sum(part.tokens for part in parts), array(TOKEN_TYPE) if tokens is None else tokens
         longest = min(request.max_tokens, self._verifier.context_tokens - prompt_tokens)
-        text = CachedText(entry, parts[:-1], request, reply, prompt_tokens, longest)
+        own_tokens = sum(part.tokens for part in parts if not part.common)
+        text = CachedText(entry, parts[:-1], request, reply, prompt_tokens, longest, own_tokens)
         entry.texts.append(text)
         self.texts[text] = None
         return text

@@ -47,7 +47,9 @@ class PrefillPace:
         cost, batch_s = self._cost, self.batch_s
         chunk_s = min(self.chunk_s, max(self._max_batch_tokens - cost.max_batch, 1) * cost.prefill_token_s)
         stretch = max(self._part / (1 - self._part), 1.0)
-        return Speed(batch_s, chunk_s * self._needed, cost.late_s, cost.turns_s, 1 / cost.prefill_token_s, stretch)
+        turns_part = min(cost.per_sequence_s * cost.max_batch / batch_s, TURNS_PART)
+        rates = cost.turns_s, 1 / cost.prefill_token_s
+        return Speed(batch_s, chunk_s * self._needed, cost.late_s, *rates, stretch, turns_part)
 
     @property
     def slot_tokens(self) -> float:

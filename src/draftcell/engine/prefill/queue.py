@@ -51,6 +51,11 @@ class PrefillQueue:
                 break
         return own + shared
 
+    def ahead(self, deadline: float) -> int:
+        """The tokens that would be prefilled before a new prompt with that deadline. A shared part counts once."""
+        texts = [*self.waiting[Rank.URGENT], *(text for text in self.waiting[Rank.NEW] if text.deadline <= deadline)]
+        return sum(text.own_missing() for text in texts) + max((text.shared_missing() for text in texts), default=0)
+
     def take(self, rank: Rank, most_tokens: int, most_slots: int, space: Space, sharing: bool = False) -> list[Job]:
         """With `sharing`, prompts that hurried copies have held up go first now and then."""
         waiting, unstarted = self.waiting[rank], (text for text in self.waiting[Rank.NEEDED] if not text.tokens)

@@ -46,6 +46,7 @@ class CachedText:
     tokens: "array[int]"  # the reply, which its holder extends
     prompt_tokens: int
     longest: int  # that the reply can become
+    own_tokens: int = 0  # of the prompt, those that no other rider's begins with
     rank: Rank = Rank.NONE
     deadline: float = 0.0
     prefilled: Callable[[], object] | None = None  # told when the queue has cached all of it

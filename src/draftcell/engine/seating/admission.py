@@ -1,31 +1,34 @@
-"""Whether a request may have a seat."""
+"""What a cell remembers for admission: who has been refused, which seats are kept, and how quickly riders come."""
 
 import zlib
 from collections.abc import Callable, Collection
 from math import ceil, inf
 
 from draftcell.control.estimates.cpu import ARRIVAL
+from draftcell.engine.asks import Asks
 from draftcell.engine.limits import Limit
+from draftcell.engine.seating import door
 from draftcell.engine.seating.capacity import Capacity
+from draftcell.engine.seating.door import LONGEST_RETRY_S, Door, Newcomer
+from draftcell.engine.seating.door import RETRY_S as RETRY_S
+from draftcell.pool.line import FadingRate
+from draftcell.protocol.lending import Backlog
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.phone import IN_DOUBT as IN_DOUBT
-from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S
 
-RETRY_S = 1.0
-RETRY_BUSY_S = 8.0  # a refusal costs the process as much as several turns
 RETRY_RESUME_S = 0.25
-LINE_KEPT_S = 1.5  # a refused phone counts as waiting for this long
+LINE_KEPT_S = 1.5  # a phone whose resume was put off counts as waiting for this long
 POOL_FULL_S = 2.0
 RUSH, RUSHED_AFTER_S = 8, 2 * HEARTBEAT_S  # newcomers who are let in between two reviews, once the next is overdue
 STAFF_KEPT_S = 900.0  # after one of the staff has asked, for which a seat is kept for that phone
 SPARE_STAFF_PART = 0.01  # of the seats, that are meanwhile kept for staff who have yet to ask
 MOST_STAFF_PART = 0.1  # that may stand empty for them
+OWED_FOR_EACH, MOST_OWED = 1 / 4, 4.0  # seats that go to refused riders, for each that a first ask gets ahead of them
+
+NO_LINE = Backlog()
 
 Refusal = tuple[float, str]  # when to retry, and why
-
-
-def full(limit: Limit, phone: str, now: float, mean_s: float = RETRY_S, staff: bool = False) -> Refusal:
-    return _retry_s(phone, now, RETRY_RESUME_S if staff else mean_s), limit.value
 
 
 def doubted(phone: str, now: float) -> Refusal:
@@ -38,25 +41,37 @@ def _retry_s(phone: str, now: float, mean_s: float) -> float:
 
 
 class Admission:
-    """Sessions that resume go first, and then staff. While a cell is full, its riders take turns at the seats.
+    """Owns the figures by which `door.refusal` decides. Sessions that resume go first, and then staff.
 
     A cell that is over any limit admits nobody. Nor does one whose pool has lost a server and spent its reserve on the
     turns, until it has won that back.
     """
 
-    def __init__(self, capacity: Capacity, seated: Collection[str], pool_full: Callable[[], bool] = bool) -> None:
+    def __init__(
+        self, capacity: Capacity, seated: Collection[str], asks: Asks, pool_full: Callable[[], bool] = bool
+    ) -> None:
         self._seated = seated
+        self._asks = asks
         self._pool_full = pool_full
         self._staff: dict[str, float] = {}
         self._capacity = capacity
         self._resuming: dict[str, float] = {}
-        self._line_until, self._pool_full_at = 0.0, -inf
+        self._pool_full_at = -inf
         self._arrivals, self._reviewed_at = 0, inf
+        self._first_asks, self._seatings = FadingRate(), FadingRate()
+        self._refused: dict[str, tuple[float, float]] = {}  # by phone: since when it waits, and when it must be back
+        self._oldest_at, self._swept_at = inf, -inf
+        self._full: tuple[int, Limit] | None = None  # its seats and what limits them, if it was full since the review
+        self._owed = 0.0  # seats, to the riders who were refused
 
     def review(self, now: float) -> None:
-        self._arrivals, self._reviewed_at = 0, now
+        self._arrivals, self._reviewed_at, self._full = 0, now, None
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
         self._staff = {phone: until for phone, until in self._staff.items() if until > now}
+        if now >= self._swept_at + ANSWER_S or not self._refused:
+            self._swept_at = now
+            self._refused = {phone: times for phone, times in self._refused.items() if times[1] > now}
+            self._oldest_at = min((since for since, _ in self._refused.values()), default=inf)
 
     def note_staff(self, phone: str, now: float) -> None:
         self._staff[phone] = now + STAFF_KEPT_S
@@ -73,27 +88,74 @@ class Admission:
         self._resuming.pop(phone, None)
         return None
 
-    def ask(self, phone: str, had_turn: bool, now: float, staff: bool = False) -> Refusal | None:
-        self._resuming.pop(phone, None)
-        seats = self._seats(now)
-        free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
-        if free > (0 if staff else self._kept(seats, free) + (had_turn and now < self._line_until)):
-            return None
-        if not had_turn:
-            self._line_until = now + LINE_KEPT_S
-        return full(self._capacity.limit(seats), phone, now, staff=staff)
+    def knock(self, phone: str, now: float) -> Refusal | None:
+        """For a new request from a phone with no seat. It is refused at almost no cost if the last one found none.
 
-    def at_the_door(self, phone: str, seats: int, now: float) -> Refusal | None:
-        """For a new request with no seat, before it is vetted. The less CPU is spare, the later its phone returns."""
-        cpu = self._capacity.cpu
-        cpu.chores += ARRIVAL
+        In a rush that holds up the review, the measure of CPU is stale, so only a few are let in.
+        """
+        self._capacity.cpu.chores += ARRIVAL
         self._arrivals += 1
-        rushed = self._arrivals > RUSH and now > self._reviewed_at + RUSHED_AFTER_S  # the measure of CPU is stale
-        if (seats < self._capacity.by_cpu() and not rushed) or phone in self._staff:
+        if phone not in self._refused:
+            self._first_asks.add(1, now)
+        if phone in self._staff:
             return None
-        retry_s = RETRY_S / max(cpu.spare, RETRY_S / RETRY_BUSY_S)
-        self._line_until = now + LINE_KEPT_S
-        return full(Limit.CPU, phone, now, retry_s)
+        if self._arrivals > RUSH and now > self._reviewed_at + RUSHED_AFTER_S:
+            return self.refuse(phone, Limit.CPU, now)
+        if self._full is not None and len(self._seated) >= self._full[0]:
+            return self.refuse(phone, self._full[1], now)
+        return None
+
+    def ask(
+        self,
+        phone: str,
+        had_turn: bool,
+        now: float,
+        staff: bool = False,
+        closed: Limit | None = None,
+        line: Backlog = NO_LINE,
+    ) -> Refusal | None:
+        """For a new request. The cell may be `closed` for a reason of its own, and its verifiers have that `line`."""
+        self._resuming.pop(phone, None)
+        found = self._door(phone, closed, line, now)
+        self._full = (found.seats, found.seats_limit) if len(self._seated) >= found.seats else None
+        limit = door.refusal(found, self._newcomer(phone, had_turn, staff, now))
+        return None if limit is None else self.refuse(phone, limit, now, staff, had_turn)
+
+    def refuse(self, phone: str, limit: Limit, now: float, staff: bool = False, had_turn: bool = False) -> Refusal:
+        """Note the phone as waiting, and say when it should ask again. The less CPU is spare, the later that is."""
+        rider = self._newcomer(phone, had_turn, staff, now)
+        mean_s = door.retry_s(len(self._refused), self._seatings.rate(now), rider)
+        if limit is Limit.CPU:
+            mean_s = max(mean_s, RETRY_S / max(self._capacity.cpu.spare, RETRY_S / LONGEST_RETRY_S))
+        retry_s = _retry_s(phone, now, RETRY_RESUME_S if staff else mean_s)
+        self._refused[phone] = now - rider.waited_s, now + retry_s + ANSWER_S
+        self._oldest_at = min(self._oldest_at, now - rider.waited_s)
+        return retry_s, limit.value
+
+    def seated(self, phone: str, now: float) -> None:
+        """A new request has its seat."""
+        self._seatings.add(1, now)
+        waited = self._refused.pop(phone, None) is not None and self._asks.waited_s(phone, now) > door.FIRST_ASK_S
+        if not self._refused:
+            self._oldest_at, self._owed = inf, 0.0
+        elif waited:
+            self._owed = max(self._owed - 1, 0.0)
+        else:
+            self._owed = min(self._owed + OWED_FOR_EACH, MOST_OWED)
+
+    def seats_left(self, now: float) -> int:
+        return max(self._seats(now) - len(self._seated) - len(self._resuming), 0)
+
+    def _newcomer(self, phone: str, had_turn: bool, staff: bool, now: float) -> Newcomer:
+        return Newcomer(self._asks.waited_s(phone, now), had_turn, staff)
+
+    def _door(self, phone: str, closed: Limit | None, line: Backlog, now: float) -> Door:
+        seats = self._seats(now)
+        limit = self._capacity.limit(seats)
+        free = seats - len(self._seated) + (phone in self._seated) - len(self._resuming)
+        longest_s = max(now - self._oldest_at, 1e-3) if self._oldest_at < inf else 0.0
+        first_asks_s = self._first_asks.rate(now)
+        return Door(closed, seats, free, limit, self._kept(seats, free), line, first_asks_s, longest_s, self._owed >= 1)
 
     def _seats(self, now: float) -> int:
         """That may be filled now. A pool goes unreviewed whenever this verifier has a turn to spare, so that it was

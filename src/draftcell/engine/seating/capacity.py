@@ -103,7 +103,9 @@ class Capacity:
         calm, after_loss, elsewhere = sessions(self._cost), sessions(self._cost, after_loss=True), self._elsewhere()
         # Without lending, the reserve is kept for riders who resume, and those who left have no other helper.
         shared = after_loss if lend else calm - self._hosted()
-        seats = min(min(calm, int(after_loss * part)) + self._borrowed() * lend, shared - elsewhere)
+        # Helpers that share a lost verifier's turns have processes of their own, so only the turns are divided.
+        whole = _by_verifier(self._cost, after_loss=True, resuming=False) if lend else after_loss
+        seats = min(min(calm, int(whole * part)) + self._borrowed() * lend, shared - elsewhere)
         seats = min(seats, self._controller.reserves.most_seats, self._controller.floor.seats, self.by_cpu())
         return max(min(seats - seats // KEPT_BACK, MAX_ADMITTED - TRAIN) if cells > 1 else seats, int(not elsewhere))
 

@@ -9,13 +9,14 @@ from draftcell.engine.lending.guard import Guard
 from draftcell.engine.limits import Limit
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.account import READ_BYTE_S, prefill_s
-from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted, full
+from draftcell.engine.seating.admission import NO_LINE, RETRY_RESUME_S, RETRY_S, Admission, Refusal, doubted
 from draftcell.engine.seating.births import Births
 from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer, MissingTextError, UnknownNoticeError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S, Contests
+from draftcell.engine.seating.door import limit_of
 from draftcell.engine.seating.holds import Holds
 from draftcell.engine.seating.migration import Migration, Migrations
 from draftcell.engine.seating.seat import STARTING, Seat
@@ -95,7 +96,7 @@ class SessionManager:
         self._prefill = scheduler.placement.prefill
         self._room = room
         self._engines = engines
-        self._admission = Admission(room, self._seats.by_phone, lambda: guard.load > 1)
+        self._admission = Admission(room, self._seats.by_phone, scheduler.meter.asks, lambda: guard.load > 1)
         self._announced: dict[PhoneConnection, None] = {}  # links with a long request on its way, and no seat yet
         self._uploading: dict[PhoneConnection, Seat] = {}  # seats that are held for long requests
         self._deferred: dict[PhoneConnection, Ask | Resume] = {}
@@ -186,6 +187,8 @@ class SessionManager:
             self._request(connection, message, now)
         for number in self._guard.crowded_out():
             self._turn_away(seats.by_number[number], Limit.CACHE, now)
+        for number, line in list(self._scheduler.placement.declined.items()):
+            self._turn_away(seats.by_number[number], limit_of(line), now)
         self.starts.advance(now)
         for migration in self.migrations.overdue(now):
             connection, resume = migration.connection, migration.resume
@@ -198,10 +201,9 @@ class SessionManager:
             self._review_at = now + HEARTBEAT_S
             self._admission.review(now)
             self._seat_uploads(now)
-            while self._guard.shut(now) and self._turn_away_newcomer(Limit.FAILOVER, now):
-                pass
             for seat in self.starts.stuck(now):
                 cached = self._scheduler.placement.cached(seat.number)
+                self._scheduler.placement.texts[seat.number].entry.awaited = cached  # for her next try
                 self._turn_away(seat, Limit.FAILOVER if cached else Limit.PREFILL, now)
             for seat in self.starts.unshared(now):
                 self._turn_away(seat, Limit.SHAPER, now)
@@ -503,10 +505,14 @@ class SessionManager:
             return
         phone = connection.phone
         known = phone in self._seats.by_phone or self._table.get(self._composer.session_id(phone, request))
-        if not known and (refusal := self._admission.at_the_door(phone, len(self._seats), now)):
-            self._refuse(connection, ask.ticket, refusal, now)
-            return
-        self._vetting.start(connection, ask, request, self._engines.choose(connection.tokenizer))
+        engine = self._engines.choose(connection.tokenizer)
+        if not known:
+            refusal = self._admission.knock(phone, now) or self._at_the_door(connection, engine, now)
+            # In doubt, a missing server may have the session. Only a lack of CPU is then worth not finding that out.
+            if refusal and (not self._doubt.missing or refusal[1] == Limit.CPU):
+                self._refuse(connection, ask.ticket, refusal, now)
+                return
+        self._vetting.start(connection, ask, request, engine)
         self._seat_vetted(now)
 
     def _seat_vetted(self, now: float) -> None:
@@ -561,16 +567,10 @@ class SessionManager:
             return
         if self._overdrawn(connection, ask.ticket, name, request, now):
             return
-        seat = self._seats.by_phone.get(connection.phone)
-        staff = connection.grant.staff
-        had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
-        refusal = self._admission.ask(connection.phone, had_turn, now, staff)
-        closed = Limit.MOVE if self._closing else Limit.TURNS if self._engines.full(engine) else None
-        if seat is None and self._seats.table.stuck_s(now):
-            closed = Limit.SHAPER
-        while not refusal and (limit := closed or self._guard.lacks(name, request, now, new=True)):
-            if closed or not (staff and self._turn_away_newcomer(Limit.STAFF, now)):
-                refusal = full(limit, connection.phone, now, staff=staff)
+        refusal, staff = self._at_the_door(connection, engine, now), connection.grant.staff
+        while not refusal and (limit := self._guard.lacks(name, request, now, True, engine.identity)):
+            if not (staff and self._turn_away_newcomer(Limit.STAFF, now)):
+                refusal = self._admission.refuse(connection.phone, limit, now, staff)
         if refusal:
             seat = self._seats.by_phone.get(connection.phone)  # it may have been one of those newcomers
             if seat is not None and not (seat.running or seat.owed_elsewhere(connection)):  # TCP may deliver late
@@ -585,6 +585,21 @@ class SessionManager:
         session.engine = engine.identity
         self._births.note(session, ask)
         self._seat(connection, resume, session, now, new=True)
+
+    def _at_the_door(self, connection: PhoneConnection, engine: Engine | None, now: float) -> Refusal | None:
+        """Put a new request to the door's test. It needs no vetting, no forecast and no write."""
+        seat, closed = self._seats.by_phone.get(connection.phone), None
+        if seat is None and self._seats.table.stuck_s(now):
+            closed = Limit.SHAPER
+        elif self._closing:
+            closed = Limit.MOVE
+        elif engine is not None and self._engines.full(engine):
+            closed = Limit.TURNS
+        elif self._guard.resuming(now):
+            closed = Limit.RESUMES
+        had_turn = seat is not None and (seat.session is not None or seat.lost_at is not None)
+        line = NO_LINE if engine is None else self._guard.line(engine.identity, now)
+        return self._admission.ask(connection.phone, had_turn, now, connection.grant.staff, closed, line)
 
     def _unfit(self, engine: Engine, request: Request) -> str:
         """Why that engine cannot answer the request, which may have been vetted while another was chosen."""
@@ -667,11 +682,17 @@ class SessionManager:
             self._free_unclaimed(connection.phone, now)
         # A seat that has had no session here was inherited, and the last primary had found room for its reply.
         has_room = session.finish or (seat is not None and seat.session is None and not new)
-        if seat is None and (refusal := self._admission.resume(connection.phone, len(self._seats), now)):
+        refusal = None
+        if seat is None and new:
+            refusal = self._at_the_door(connection, engine, now)
+        elif seat is None:
+            refusal = self._admission.resume(connection.phone, len(self._seats), now)
+        if refusal:
             self._refuse(connection, ticket, refusal, now)
             return False
         if not has_room and (limit := self._make_room(session, now, new)):
-            self._refuse(connection, ticket, (RETRY_RESUME_S, limit.value), now)
+            refusal = self._admission.refuse(connection.phone, limit, now) if new else (RETRY_RESUME_S, limit.value)
+            self._refuse(connection, ticket, refusal, now)
             return False
         if engine_id != session.engine:  # with its new rank
             session.engine, session.tokens = engine_id, session.tokens[:]
@@ -730,7 +751,7 @@ class SessionManager:
         Then it takes that of phones which have been silent for longer than a seat is usually kept.
         """
         phone = session.head.phone
-        while limit := self._guard.lacks(session.id, session.head.request, now, new):
+        while limit := self._guard.lacks(session.id, session.head.request, now, new, session.engine):
             if new or not (self._turn_away_newcomer(Limit.RESUMES, now) or self._free_overstayed(phone, now)):
                 return limit
         return None
@@ -743,7 +764,7 @@ class SessionManager:
 
     def _turn_away(self, seat: Seat, limit: Limit, now: float) -> None:
         if seat.connection is not None:
-            self._refuse(seat.connection, seat.ticket, full(limit, seat.phone, now), now)
+            self._refuse(seat.connection, seat.ticket, self._admission.refuse(seat.phone, limit, now), now)
         self._free(seat, now)
 
     def _overdrawn(self, connection: PhoneConnection, ticket: int, name: bytes, request: Request, now: float) -> bool:
@@ -806,6 +827,8 @@ class SessionManager:
         elif holder is not None:
             self._dismiss(seat, OTHER_LINK)
             connection.account.refused(PHONE_TRIP_S, now)  # or two live apps would pass the seat to and fro at once
+        if new:
+            self._admission.seated(seat.phone, now)
         connection.account.seated(session, resume.position, new, now)
         if seat.job is not None and seat.session is session:  # starting afresh would throw its turn away
             seat.follow(connection, resume, seats.served_s + SEAT_KEPT_S)

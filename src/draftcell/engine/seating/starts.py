@@ -14,13 +14,14 @@ from draftcell.engine.lending.helpers import Helpers
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.seat import STAFF_AHEAD_S, Seat
+from draftcell.pool.line import HELD_S
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
 from draftcell.replication.timing import ABSENT_S
 from draftcell.sessions.session import Session
 
-STUCK_S = 2 * SEAT_KEPT_S  # in which a new session's text has got no nearer to being cached and copied
+STUCK_S = 2 * SEAT_KEPT_S  # in which a new session's prompt has got no nearer to being cached, and nor has any other
 
 
 class Start(NamedTuple):
@@ -96,12 +97,16 @@ class Starts:
         return min(seats, key=lambda seat: seat.staff, default=None)
 
     def stuck(self, now: float) -> list[Seat]:
-        """Newcomers that have long got no nearer to admission, whatever holds them. A line that moves is progress."""
-        placement, moving = self._scheduler.placement, now < self._moved_at + STUCK_S
-        stuck = []
-        for key in [key for key, (_, at) in self._nearest.items() if now > at + STUCK_S]:
+        """Newcomers that are getting no nearer to admission, so that nobody is left with neither token nor refusal.
+
+        One whose prompt is cached waits for room or for its copy. For any other, a line that moves is progress.
+        """
+        placement, moving, stuck = self._scheduler.placement, now < self._moved_at + STUCK_S, []
+        for key, (_, since) in list(self._nearest.items()):
             number = placement.seats.get(key)
-            if number is not None and placement.unadmitted[number] and (placement.cached(number) or not moving):
+            if number is None or not placement.unadmitted[number]:
+                continue
+            if now > since + (HELD_S if placement.cached(number) else inf if moving else STUCK_S):
                 stuck.append(self._seats.by_number[number])
                 del self._nearest[key]
         return [seat for seat in stuck if seat in self._starts]
@@ -127,7 +132,10 @@ class Starts:
             self._start(seat, self._starts[seat], now)
 
     def show_progress(self, helpers: Helpers, now: float) -> None:
-        """So a phone can tell a long prefill from a stuck cell. Texts share one line, so any one's progress counts."""
+        """So a phone can tell a long prefill from a stuck cell.
+
+        A newcomer hears only of her own prompt's progress. A reply that resumes will have its turn, so it hears of any.
+        """
         texts = self._scheduler.placement.texts
         if now < self._look_at:
             return
@@ -137,10 +145,12 @@ class Starts:
             warm = sum(int(helper.warm[seat.number]) for helper in helpers.all.values())
             self._lacked[text.entry.key] = text.missing() - warm
         self._nearest = {key: min(self._nearest.get(key, (n, now)), (n, now)) for key, n in self._lacked.items()}
-        if any(lacks < before.get(key, lacks) for key, lacks in self._lacked.items()):
+        nearer = {key for key, lacks in self._lacked.items() if lacks < before.get(key, lacks)}
+        if nearer:
             self._moved_at = now
-            for seat in waiting:
-                if seat.connection is not None:
+            for seat, text in waiting.items():
+                newcomer = self._scheduler.placement.unadmitted[seat.number]
+                if seat.connection is not None and (text.entry.key in nearer or not newcomer):
                     sign = Ack(seat.ticket, seat.sent, [], Finish.NOT_YET, stamp(now), NO_DRAFT)
                     seat.connection.send(encode_ack(sign))
 

@@ -1,0 +1,65 @@
+"""One loan on the verifier that checks it, and the answers that it gives.
+
+While batches have slots to spare, a loan *runs on* in one after another, with no word from its primary. Its tokens are
+sent together every 0.2 s, and each such stretch is a *leg*. See journal/runs-on-helpers.md.
+"""
+
+from array import array
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from msgspec.structs import replace
+
+from draftcell.engine.prefill.text import CachedText
+from draftcell.models.base import Job, Verdict
+from draftcell.sessions.running_hash import hash_at
+from draftcell.sessions.session import TOKEN_TYPE
+
+
+@dataclass(slots=True, eq=False)
+class Guest:
+    """One sequence of a loan."""
+
+    text: CachedText
+    job: Job
+    start: int  # the position from which its primary lacks the tokens
+    verdict: Verdict | None = None  # of its latest batch
+
+    @property
+    def may_run_on(self) -> bool:
+        """It had no draft, and its reply goes on. One whose grammar took time stops, so that its phone is charged."""
+        verdict = self.verdict
+        if verdict is None or self.job.draft or verdict.finish or verdict.spent_s:
+            return False
+        return len(verdict.tokens) == 1
+
+    def gained(self) -> tuple[Verdict, int]:
+        """All its tokens from `start`, and the running hash of the text that they follow."""
+        assert self.verdict is not None, "a sequence is answered only after a batch"
+        reply = array(TOKEN_TYPE, self.job.tokens[: self.job.position])
+        reply.fromlist(self.verdict.tokens)
+        return replace(self.verdict, tokens=reply[self.start :].tolist()), hash_at(reply, self.start)
+
+
+@dataclass(eq=False)
+class Guests:
+    """The sequences of one loan. None stands for one whose text is not here."""
+
+    server: str
+    cell: int
+    serial: int
+    loans: list[Guest | None]
+    until: float
+    due_at: float = inf
+    wanted_at: float = inf
+    first: int = 0  # of the loan's sequences, if it was split between batches
+    more: bool = False  # the rest of them will be answered later
+    run_until: float = -inf  # see `Borrow.run_s`
+    answer_by: float = -inf  # the end of this leg
+    leg: int = 0
+    in_batch: list[Guest] = field(default_factory=list)
+
+    def take_verdicts(self, verdicts: Iterator[Verdict]) -> None:
+        for guest in self.in_batch:
+            guest.verdict = next(verdicts)
