@@ -36,7 +36,7 @@ class Desk:
         self.lender.borrowed("s0", Borrow(cell, 1, None, [Loan(excerpt, list(draft), range(-1, len(draft)))]))
         space, done = Space(self.world.now, 8, 1000), []
         guests = self.lender.take_due(8, space)
-        if jobs := [loan[1] for group in guests for loan in group.loans if loan]:
+        if jobs := [guest.job for group in guests for guest in group.in_batch]:
             self.verifier.submit(jobs, done.append)
 
         def end():

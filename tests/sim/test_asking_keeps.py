@@ -9,7 +9,7 @@ from sim.test_vouching import Doubted
 from simulated import Probe, scenario
 
 from draftcell.engine.limits import Limit
-from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.engine.seating.usher import Usher
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.protocol import phone as wire
@@ -41,7 +41,7 @@ def test_a_reply_is_kept_while_it_waits_for_room(cell, monkeypatch):
     shown, waiting = leave(sim, begin(sim)), Probe(sim, cell=cell)
     sim.run_for(1)
     with monkeypatch.context() as full:
-        full.setattr(SessionManager, "_make_room", lambda *_: Limit.RESUMES)
+        full.setattr(Usher, "make_room", lambda *_: Limit.RESUMES)
         for _ in range(RETENTION_S):
             resume(waiting, shown, from_cell=0)
             sim.run_for(2)

@@ -7,18 +7,20 @@ from simulated import LONG, Probe
 from draftcell.protocol import phone as wire
 
 
-@pytest.mark.parametrize("step", ["_open", "_resume", "fetched"])
+@pytest.mark.parametrize("step", ["_open", "resume", "fetched"])
 def test_a_request_waits_at_whichever_step_it_has_reached(step, monkeypatch):
     sim, cell = fleet(), 4 if step == "fetched" else 0
     shown, service = leave(sim, begin(sim)), sim.primary(cell).node.cells[cell].service
-    real = getattr(service.session_manager, step)
+    manager = service.session_manager
+    part = {"_open": manager._asking, "resume": manager._resuming, "fetched": manager}[step]
+    real = getattr(part, step)
 
     def just_too_late(*arguments, **keys):
         monkeypatch.undo()
         service.primary.ageing.closing = True
         real(*arguments, **keys)
 
-    monkeypatch.setattr(service.session_manager, step, just_too_late)
+    monkeypatch.setattr(part, step, just_too_late)
     probe = Probe(sim, cell=cell)
     probe.send(wire.Ask(1, LONG)) if step == "_open" else resume(probe, shown, from_cell=0)
     sim.run_for(0.5)

@@ -4,7 +4,7 @@ import pytest
 from simulated import fleet
 
 from draftcell.engine.limits import Limit
-from draftcell.engine.seating.admission import Admission, full
+from draftcell.engine.seating.admission import Admission
 from draftcell.lab.sim.world import ViolationError
 
 CACHED = {"max_batch": 8, "fixed_ms": 200, "prefill_token_ms": 0.1}
@@ -14,8 +14,8 @@ CACHED = {"max_batch": 8, "fixed_ms": 200, "prefill_token_ms": 0.1}
 def first_phone_refused(monkeypatch):
     ask = Admission.ask
 
-    def refusing(admission, phone, had_turn, now, staff=False):
-        return full(Limit.CACHE, phone, now) if phone == "0" else ask(admission, phone, had_turn, now, staff)
+    def refusing(admission, phone, had_turn, now, *more):
+        return admission.refuse(phone, Limit.CACHE, now) if phone == "0" else ask(admission, phone, had_turn, now, *more)
 
     monkeypatch.setattr(Admission, "ask", refusing)
 

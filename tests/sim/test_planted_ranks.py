@@ -13,7 +13,7 @@ from simulated import LONG, Probe
 
 from draftcell.cell.departures import Departures
 from draftcell.client.vouching import Voucher
-from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.engine.seating.arrivals import Arrivals
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
@@ -72,12 +72,12 @@ MUTANTS = {
     "epoch-moves": (
         MOVE,
         (Departures._decide, ", rank=(0, 0)", ""),
-        (SessionManager._take, "self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))", "piece.rank"),
+        (Arrivals._take, "self._scheduler.primary.next_rank(ours.rank if ours else (0, 0))", "piece.rank"),
     ),
     "stamp-moves": (
         MOVE,
         (Departures._decide, "touched=0, ", ""),
-        (SessionManager._take, "= table.clock,", "= piece.touched,"),
+        (Arrivals._take, "= table.clock,", "= piece.touched,"),
     ),
     "standby-unlisted": (
         partial(test_doubt.split_and_restore, ("s0", "s3")),

@@ -6,7 +6,7 @@ import pytest
 from simulated import LONG, Probe, events, fleet, flowing, running, target
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.holds import HELD_S
+from draftcell.engine.seating.pending import HELD_S
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import phone as wire
 

@@ -7,7 +7,7 @@ from sim import test_found as found
 from simulated import running
 
 from draftcell.client.links import Links
-from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.engine.seating.kept_seats import KeptSeats
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import peer
@@ -56,7 +56,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
     ),
     "2360": (
         found.test_a_phone_that_missed_its_last_ack_keeps_its_share_through_two_epochs,
-        [(SessionManager._inherit, "if session.head.phone not in", "if not long_over and session.head.phone not in")],
+        [(KeptSeats.inherit, "if session.head.phone not in", "if not long_over and session.head.phone not in")],
     ),
 }
 

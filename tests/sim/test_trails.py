@@ -9,6 +9,7 @@ from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held
 from simulated import LONG, Probe
 
 from draftcell.cell.departures import Departures
+from draftcell.engine.seating.arrivals import Arrivals
 from draftcell.engine.seating.migration import Migration
 from draftcell.engine.seating.receipts import CLERK
 from draftcell.engine.seating.session_manager import SessionManager
@@ -357,7 +358,7 @@ def test_a_fence_on_a_restored_copy_does_not_hide_a_later_departure(vouches):
 
 def tries_in_vain(sim, cell, shown, from_cell):
     with pytest.MonkeyPatch.context() as lossy:
-        lossy.setattr(SessionManager, "_take", lambda *_: None)
+        lossy.setattr(Arrivals, "_take", lambda *_: None)
         tried = resume(Probe(sim, cell=cell), shown, from_cell)
         sim.run_for(0.5)
         leave(sim, tried)

@@ -9,9 +9,11 @@ from simulated import LONG, Probe
 
 from draftcell.cell.cell import Cell
 from draftcell.cell.departures import Departures
+from draftcell.engine.seating.arrivals import Arrivals
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.migration import Migrations
-from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.engine.seating.resuming import Resuming
+from draftcell.engine.seating.usher import Usher
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import peer
 from draftcell.protocol import phone as wire
@@ -413,7 +415,7 @@ MUTANTS = {
     "unmatched": (old_disks, (Doubt.allows, "matches and ", "")),
     "wait-takes-epoch": (
         a_rider_waits_beside_a_tail_that_she_was_never_shown,
-        (SessionManager._hold, HOLD, f"{HOLD}; {COPY} and {RERANK}"),
+        (Resuming.hold, HOLD, f"{HOLD}; {COPY} and {RERANK}"),
     ),
     "census-unmerged": (
         a_census_ends_no_doubt_until_a_later_write_is_confirmed,
@@ -426,7 +428,7 @@ MUTANTS = {
     "unknown-served": (blank_disks, (Doubt.sure, "if not self.missing", "if not copy or not self.missing")),
     "cut-tail": (
         a_vouch_keeps_the_tail_and_clears_the_session_for_a_successor,
-        (SessionManager._seat, "self._doubt.clear(session)", f"self._doubt.clear(session); {CUT}"),
+        (Usher.seat, "self._doubt.clear(session)", f"self._doubt.clear(session); {CUT}"),
     ),
     "mark-unsent": (
         a_vouch_keeps_the_tail_and_clears_the_session_for_a_successor,
@@ -464,12 +466,12 @@ MUTANTS = {
     "wait-outlives-doubt": (an_old_disk_returns_after_a_final_error, (Doubt.void, "in unmet}", "in ()}")),
     "unconfirmed": (
         a_primary_that_is_cut_off_says_nothing,
-        (SessionManager._hold, "self._scheduler.outbox.post", "self._send"),
+        (Resuming.hold, "self._scheduler.outbox.post", "self._scheduler.outbox.send"),
     ),
     "any-owner": (another_phone_cannot_tell_that_a_session_exists, (Doubt.sure, "(copy and lines", "(lines")),
     "quoted": (a_session_in_doubt_is_not_quoted, (Composer._own, " or not self._whole(session)", "")),
     "handed-on": (a_move_out_of_doubt, (Departures._decide, "sure = ", "sure = True or ")),
-    "move-unvouched": (a_move_into_doubt, (SessionManager._take, "if not self._doubt", "if False and self._doubt")),
+    "move-unvouched": (a_move_into_doubt, (Arrivals._take, "if not self._doubt", "if False and self._doubt")),
     "wait-before-fetch": (
         a_move_into_doubt,
         (Departures._decide, "service.scheduler.touch(session)\n    return", "pass\n    return"),

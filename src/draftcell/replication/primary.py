@@ -48,7 +48,9 @@ class Held(NamedTuple):
 class Occupant(Protocol):
     """What serves the phones during a primary's epoch."""
 
-    open: bool  # it answers phones
+    @property
+    def open(self) -> bool:
+        """Whether it answers phones."""
 
     def adopted(self, adopted: Adopted, now: float) -> None:
         """These came from another server's copy, and may have changed sessions that are being served."""

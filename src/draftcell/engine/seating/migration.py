@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.engine.seating.pending import Requests
 from draftcell.engine.seating.recalls import Recalls
 from draftcell.engine.seating.receipts import Receipts
 from draftcell.engine.seating.trail import TAKEN_BACK, Fate, fate, fence
@@ -67,13 +68,13 @@ class Migrations:
     ) -> None:
         self._context = context
         self.cell, self.clock = context.cell, context.clock
+        self.requests = Requests()
         self._holders = holders
         self._scheduler = scheduler
         self.receipts = Receipts(scheduler, context, holders)
         self.recalls = Recalls(scheduler, context, holders)
         self._numbers = count(epoch << 32)
         self._migrations: dict[int, Migration] = {}
-        self._by_connection: dict[PhoneConnection, Migration] = {}
 
     def origin(self, resume: Resume) -> int | None:
         """The other cell that last served it, if one did."""
@@ -140,7 +141,8 @@ class Migrations:
         migration.asked = context.copy.births.now()
         migration.detour = connection.move_overdue
         migration.until = now + ABSENT_S + context.longest_round_trip_s(holders)
-        self._migrations[migration.number] = self._by_connection[connection] = migration
+        self._migrations[migration.number] = migration
+        self.requests.fetch(connection, migration.number)
         fetch = Fetch(cell, resume.session, self.cell, migration.owner, migration.number, resume.position)
         migration.stamp, ours = context.copy.table.clock, context.copy.table.get(resume.session)
         fetch.text_hash, fetch.clock, fetch.had = resume.text_hash, migration.stamp, ours.moves if ours else 0
@@ -185,8 +187,8 @@ class Migrations:
                 migration.until = -inf
 
     def cancel(self, connection: PhoneConnection) -> None:
-        if (migration := self._by_connection.pop(connection, None)) is not None:
-            del self._migrations[migration.number]
+        if (number := self.requests.end_fetch(connection)) is not None:
+            del self._migrations[number]
 
     def answered(self, fetched: Fetched) -> Migration | None:
         """The migration, if this answer settles it."""
@@ -195,7 +197,7 @@ class Migrations:
             return None
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
-        del self._migrations[migration.number], self._by_connection[migration.connection]
+        self.cancel(migration.connection)
         if fetched.piece is not None:  # it may meet an older reply to the same request here
             copy, name = self._context.copy, fetched.session
             ours_s = copy.births.age_s(name) if copy.table.get(name) else 0.0

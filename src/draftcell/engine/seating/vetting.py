@@ -4,17 +4,27 @@ from collections import deque
 from collections.abc import Iterator
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.models.base import Verifier
+from draftcell.engine.seating.pending import Requests
+from draftcell.models.base import NO_LIMIT, Verifier
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.phone import Ask, Request
-from draftcell.protocol.requests import objection, unobeyed
+from draftcell.protocol.requests import TOO_LONG, objection, unobeyed
+
+
+def unfit(verifier: Verifier, engine: Engine, request: Request) -> str:
+    """Why that engine cannot answer the request, which may have been vetted while another was chosen."""
+    if engine.context_tokens < NO_LIMIT:
+        tokens = sum(part.tokens for part in verifier.parts(b"", request.laid_out()))
+        if tokens >= engine.context_tokens:
+            return f"{TOO_LONG} {tokens} tokens, and prompt and reply must fit in {engine.context_tokens}"
+    return unobeyed(request, engine.obeys)
 
 
 class Vetting:
-    """Owns the asks that wait for the verifier's word. A phone pays for the work, even if it has not waited."""
+    """Owns the verifier's words on them, until the next tick. A phone pays for the work, even if it has not waited."""
 
-    def __init__(self, verifier: Verifier) -> None:
-        self.asks: dict[PhoneConnection, Ask] = {}  # one that is taken out gets no answer
+    def __init__(self, verifier: Verifier, requests: Requests) -> None:
+        self._requests = requests
         self._verifier = verifier
         self._finished: deque[tuple[PhoneConnection, Ask, Request, str, float]] = deque()
 
@@ -23,7 +33,8 @@ class Vetting:
             connection.account.vetting = False
             self._finished.append((connection, ask, request, reason, seconds))
 
-        self.asks[connection], connection.account.vetting = ask, True
+        self._requests.vet(connection, ask)
+        connection.account.vetting = True
         answering = engine or self._verifier
         if reason := objection(request) or unobeyed(request, answering.obeys):
             done(reason, 0.0)
@@ -35,6 +46,5 @@ class Vetting:
         while self._finished:
             connection, ask, request, reason, seconds = self._finished.popleft()
             connection.account.vetted(seconds, now)
-            if self.asks.get(connection) is ask:
-                del self.asks[connection]
+            if self._requests.vetted(connection, ask):
                 yield connection, ask, request, reason
