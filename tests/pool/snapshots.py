@@ -37,6 +37,7 @@ def snapshot(verifiers, whole, host=0, lacks=None, queued=None, barred=(), lend=
     names = [f"s{row}" for row in rows[1:]]
     cell = {"standbys": ["s1", "s2"], "lenders": names * lend, "homes": [], "others_s": [], "own": stocks[0]}
     cell |= {"tokens_s": 5.0, "most_sessions": 200, "reserve": True, "on_site": False, "strained": False, "losses": 2}
+    cell |= {"zone_of": str, "has_verifier": True}
     around = Surroundings(**{name: keys.pop(name, usual) for name, usual in cell.items()})
     plain = {"successor": "", "with_checks": 100, "kept": 0, "caches": True} | keys
     return Snapshot(around, names, stocks, host=host, whole=whole, **arrays, **tables, **plain)

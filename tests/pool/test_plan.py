@@ -95,7 +95,7 @@ def test_a_long_queue_gives_away_no_text_whose_prefill_has_begun():
         (snapshot(32, [200, 3000], reserve=False), [1]),
         (snapshot(32, [200, 3000]), [1, 1]),  # the standby that has the first copy may be lost too
         (snapshot(32, [200, 3000], suspect=[False, True]), []),
-        (snapshot([BUSY, *[QUIET] * 31], [200, 450], host=5), [1]),
+        (snapshot([BUSY, *[QUIET] * 31], [200, 900], host=5), [1]),
         (snapshot([QUIET, *[verifier(free=0)] * 2], [200] * 20), []),
     ],
 )

@@ -11,4 +11,4 @@ def test_a_longer_copy_makes_up_for_no_other_texts_gap():
     placement = cell.scheduler.placement
     helper, (seat, text) = cell.helpers.up()[0], next(iter(placement.texts.items()))
     helper.order(seat, len(text.tokens) + 2 * placement.prefill.pace.top_up, Rank.NEEDED, 0.0)
-    assert Survey(placement, [helper], cell._surroundings(), "", 0.0).pool.planned.min() == 0
+    assert Survey(placement, cell.helpers, cell._surroundings(), "", 0.0).pool.planned.min() == 0

@@ -15,7 +15,9 @@ def first_phone_refused(monkeypatch):
     ask = Admission.ask
 
     def refusing(admission, phone, had_turn, now, *more):
-        return admission.refuse(phone, Limit.CACHE, now) if phone == "0" else ask(admission, phone, had_turn, now, *more)
+        return (
+            admission.refuse(phone, Limit.CACHE, now) if phone == "0" else ask(admission, phone, had_turn, now, *more)
+        )
 
     monkeypatch.setattr(Admission, "ask", refusing)
 

@@ -132,15 +132,15 @@ def most_sessions(server: Speed, rate: float) -> float:
 
 
 def worth_copying(heir: Speed, budget: float, whole: Ints, cold: Ints, to_come: Ints) -> Flags:
-    """Whether each text's copy seats more than it costs, where `budget` tokens may stay uncopied.
+    """Whether each text's copy seats more than it costs, where `budget` tokens in all may stay uncopied.
 
     A copy costs a second prefill. It makes room for one more such session in every batch, which then shares the
     batch's fixed cost with more others. So it pays for short prompts and long replies, and on a verifier whose budget
-    leaves its batches nearly empty. A text that takes much of the budget by itself is always worth it.
+    leaves its batches nearly empty.
     """
     in_a_batch = np.clip(budget / whole, 1, slots(heir))
     gain_s = to_come * heir.batch_s * (1 - heir.turns_part) / in_a_batch
-    worth: Flags = (gain_s >= COPY_GAIN * cold / heir.tokens_s) | (whole > SHORT_PART * budget)
+    worth: Flags = gain_s >= COPY_GAIN * cold / heir.tokens_s
     return worth
 
 

@@ -1,12 +1,12 @@
 """How long a newcomer would wait at one verifier. Only what is ahead of her counts, and not her own length.
 
 Prompts wait for two things: their prefill, and room in the text that the verifier may lose. A verifier takes a
-newcomer while that wait is about a second, so she has her first token before her reader wants it.
+newcomer while that wait is under a second, so she has her first token before her reader wants it.
 """
 
 from math import exp
 
-LINE_S = 0.9  # that a newcomer may find ahead of her
+LINE_S = 0.7  # that a newcomer may find ahead of her
 MOST_LINE_S = 1.5 * LINE_S  # at which a verifier declines one. Those who offer her go by figures that are a little old.
 HELD_S = 2.4  # after which one who is still waiting for room is refused, since the forecast of her wait was wrong
 ENDLESS_S = 3600.0

@@ -8,7 +8,16 @@ from typing import NamedTuple
 import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
-from draftcell.pool.forecast import MARGIN, MOVE_S, failover_s, hosting, hosting_slack_s, prefill_rate, worth_copying
+from draftcell.pool.forecast import (
+    MARGIN,
+    MOVE_S,
+    SHORT_PART,
+    failover_s,
+    hosting,
+    hosting_slack_s,
+    prefill_rate,
+    worth_copying,
+)
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
@@ -78,13 +87,17 @@ class Risk:
 
     @cached_property
     def worth(self) -> Flags:
-        """The texts that are copied to keep it within its aim."""
+        """The texts that are copied to keep it within its aim.
+
+        A text cannot be divided, so one that would take much of a single heir's time is among them whatever it costs.
+        """
         pool = self.pool
         if not (self.inherited and self.heirs.any()):  # a move needs every text, whatever that costs
             return self.texts
         quickest = pool.speeds[int(self.rates.argmax())]
         cold = pool.least(pool.cold, self.heirs)
-        return self.texts & worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come)
+        long = pool.whole > SHORT_PART * self.most_s * self.rates.max()
+        return self.texts & (long | worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come))
 
     @cached_property
     def dear_s(self) -> float:

@@ -53,6 +53,7 @@ class Out:
     overdue_at: float  # from when its helper is polled, to see whether it is still there
     until: float
     due: bool
+    runs: bool = False  # its helper answers every so often, and so needs no poll while it does
     answered: int = 0
 
 
@@ -77,7 +78,7 @@ class Borrower:
             if now > out.until or (out.due and not lender.up):
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
                 self._settle(self._out.pop(key), slice(None), [], {})
-            elif out.due:  # a slow answer may mean that it is lost
+            elif out.due and (now >= out.overdue_at or not out.runs):  # a slow answer may mean that it is lost
                 lender.poll_at = min(lender.poll_at, max(out.overdue_at, lender.polled_at + HEARTBEAT_S))
         if now >= self._ask_at:
             self._ask_at = now + REFRESH_EVERY_S
@@ -182,7 +183,9 @@ class Borrower:
         borrow.eager = any(placement.unserved[seat.number] or not job.position for seat, job in turns)
         hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
         overdue_at = now + (LEG_S + TICK_S if run_s and not borrow.eager else HEARTBEAT_S)
-        self._out[self._serial, 0] = Out(helper, turns, hashes, helper.engine, overdue_at, until, offer is None)
+        self._out[self._serial, 0] = Out(
+            helper, turns, hashes, helper.engine, overdue_at, until, offer is None, run_s > 0
+        )
         scheduler.controller.outrun[seats] = run_s > 0
         self._context.send(helper.name, borrow)
 
@@ -201,7 +204,8 @@ class Borrower:
         hashes = [hash_of(placement.texts[seat.number].tokens) if seat in taken else EMPTY for seat, _ in turns]
         turns = [(seat, taken.get(seat, job)) for seat, job in turns]
         scheduler.controller.outrun[[seat.number for seat in taken]] = True
-        self._out[key] = Out(helper, turns, hashes, last.engine, now + LEG_S + TICK_S, now + _patience_s(None), True)
+        times = now + LEG_S + TICK_S, now + _patience_s(None)
+        self._out[key] = Out(helper, turns, hashes, last.engine, *times, due=True, runs=True)
 
     def _may_run(self, helper: Helper) -> bool:
         """Its slots are free, it is quick enough for runs, and no reply must be kept slow."""

@@ -4,7 +4,7 @@ A newcomer gets a seat if all of these hold, and is otherwise told which did not
 
 1. The cell is taking new requests.
 2. A seat is free, beside those that are kept for replies that resume, for staff, and for riders who go before her.
-3. Some verifier could start her within about a second.
+3. Some verifier could start her within a second.
 
 Riders who ask for the first time go first, since only they can still be on time. Those who were refused have what is
 left, the longest waiting first, and one seat in five however many others come. See journal/the-door.md.

@@ -61,6 +61,11 @@ class Requests:
         self._pending: dict[PhoneConnection, Pending] = {}
         self._by_status: dict[Status, dict[PhoneConnection, Pending]] = {status: {} for status in Status}
 
+    @property
+    def waiting(self) -> bool:
+        """Whether any request is to be tried again."""
+        return bool(self._by_status[PAUSED] or self._by_status[DEFERRED] or self._by_status[HELD])
+
     def withdraw(self, connection: PhoneConnection) -> None:
         if (pending := self._pending.pop(connection, None)) is not None:
             del self._by_status[pending.status][connection]

@@ -154,7 +154,9 @@ class SessionManager:
         self.board.tick(now)
         self.migrations.receipts.tick(now)
         self.migrations.recalls.tick(now)
-        self._try_again(now)
+        self._asking.seat_vetted(now)
+        if self._requests.waiting:
+            self._try_again(now)
         self._refuse_unplaced(now)
         self.starts.advance(now)
         self._end_overdue_fetches(now)
@@ -163,7 +165,6 @@ class SessionManager:
             self._review(now)
 
     def _try_again(self, now: float) -> None:
-        self._asking.seat_vetted(now)
         for step in self._requests.paused():
             step(now)
         for connection, message in self._requests.due(now):
