@@ -25,7 +25,7 @@ def ranked(**riders):
     ("scenario", "part", "steps", "tokens"), [(ranked(), 1.1, 7, 16), (small("ranked-token-cost"), 0.96, 4, 8)]
 )
 def test_flow_passes_the_ceiling_for_chains_and_its_rivals(scenario, part, steps, tokens):
-    report = run(scenario)
+    report = run(scenario, floor_tokens_s=2)  # left to itself, it would spend tokens on keeping every reader in text
     assert report.held and report.slowest_5_percent_tokens_s > 1.7
     assert report.goodput_tokens_s > part * yardstick(scenario)["ceiling"]
     for policy in ("fifo", "tetris"):

@@ -13,12 +13,17 @@ def test_the_histogram_agrees_with_phones_that_queue_for_prefill():
     meter = sim.primary().node.cells[0].meter
     before_s, began, waited_s, most = meter.first_tokens.sum, sim.now_s, {}, 0
     probes = [Probe(sim, name=f"probe-{number}") for number in range(6)]
+    asks = {}
     for number, probe in enumerate(probes):
-        probe.send(wire.Ask(1, wire.Request(f"{number}: " + "Lift out of order. " * 70, number, 5)))
+        asks[probe] = wire.Ask(1, wire.Request(f"{number}: " + "Lift out of order. " * 70, number, 5))
+        probe.send(asks[probe])
     while len(waited_s) < len(probes) and sim.now_s < began + 30:
         sim.run_for(0.02)
         most = max(most, len(meter.asks.waits_s(sim.primary().process.time())))
         for probe in probes:
+            if probe.heard and isinstance(probe.heard[-1], wire.Refuse):  # the line of prompts was full
+                probe.heard.pop()
+                probe.send(asks[probe])
             if any(ack.tokens for ack in probe.all(wire.Ack)):
                 waited_s.setdefault(probe, sim.now_s - began)
     assert most == len(waited_s) == len(probes)

@@ -65,14 +65,13 @@ def test_every_verifier_shares_two_recoveries_and_no_session_is_left():
     assert len(done_s) == 8 and not waiting
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one-verifier-ends-a-recovery-early.md")
 def test_the_verifiers_that_share_two_recoveries_finish_together():
     done_s, _ = ends_of_two_recoveries()
     assert max(done_s.values()) - min(done_s.values()) < 0.8
 
 
 def test_a_drain_among_crowded_caches_refuses_nobody_and_ends_before_its_deadline():
-    sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000)
+    sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000, losses=2)
     since_s, old = sim.now_s, sim.primary()
     old.node.drain(stopping=True)
     sim.run_until(lambda: sim.primary() not in (old, None), 14, "the handover")

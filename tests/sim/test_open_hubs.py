@@ -10,7 +10,6 @@ from draftcell.lab.sim.run import simulate
 from draftcell.settings import ControlSettings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late-waits-after-a-hubs-crash.md")
 def test_two_hubs_beside_slow_stations_seat_no_more_riders_than_they_can_soon_admit():
     quick = {"fixed_ms": 30, "prefill_token_ms": 0.02}
     stations = [{"server": 0, "cells": [0, 2], "verifier": quick}, {"server": 1, "cells": [1], "verifier": quick}]

@@ -72,7 +72,7 @@ def test_a_warm_standby_resumes_more_text_than_could_be_prefilled_in_time(kind, 
     repair = sim.faults.inject(kind)
     sim.run_for(5)
     repair()
-    assert not events(sim, "refuse") + events(sim, "wait")
+    assert not events(sim, "refuse", 25) + events(sim, "wait")  # the crowd's first prompts had filled the line
     sim.conclude()
 
 

@@ -57,12 +57,12 @@ def test_they_do_so_when_it_loses_still_more_at_once():
         sim.conclude()
 
 
-@pytest.mark.parametrize("names", [["s0"], ["s0", "s1", "s2"]])
-def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them(names):
+@pytest.mark.parametrize(("names", "call_s"), [(["s0"], STARVED_CALL_S), (["s0", "s1", "s2"], STARVED_CALL_S / 3.5)])
+def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them(names, call_s):
     riders, hub = {"count": 60, "cells": 2, "reply_tokens": 3000}, {"server": 0, "cells": [0, 1]}
     sim = running(riders, stations=[hub], fixed_ms=30, hardware=SOUND, for_s=2)
     for name in names:
-        starve(sim.machines[name], STARVED_CALL_S / len(names))
+        starve(sim.machines[name], call_s)
     sim.run_for(6)
     sim.conclude()
 

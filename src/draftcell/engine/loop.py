@@ -77,7 +77,8 @@ class BatchLoop:
 
     def tick(self, now: float) -> None:
         self.wake()
-        self._lender.end_runs(now)
+        if self._lender.runs:
+            self._lender.end_runs(now)
         if self.runner.idle and not self.paused(now):
             self._lender.offer(now, self.running())
 
@@ -115,11 +116,13 @@ class BatchLoop:
             self.catch_up()
         now = self._clock.time()
         for_guests = self._commit(batch.cells, verified.verdicts[batch.prefills :], None)
-        self._lender.settle(batch.guests, iter(for_guests))
+        if batch.guests:
+            self._lender.settle(batch.guests, iter(for_guests))
         self.wake()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
-        self._lender.send_answers()
+        if batch.guests:
+            self._lender.send_answers()
         # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.
         if not (self._lookahead.behind and now < self.runner.ends_at < self._saved_at + MOST_LEAD_S):
             self._saved_at = now

@@ -54,7 +54,7 @@ class BatchPlanner:
         self._lender = lender
         self._drafted = 0.0  # tokens in a usual batch
         self._look_at, self._most_drafted = 0.0, 0
-        self._prefilled_at = 0.0
+        self._prefilled_at, self._prefilled_last = 0.0, False  # with one slot
 
     def plan(self, now: float, starts_at: float, schedulers: list[CellScheduler], queued: bool) -> Batch | None:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
@@ -75,9 +75,10 @@ class BatchPlanner:
         if len(jobs) > prefills and not recovering:
             self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
         guests += lender.take_offered(space)
-        if recovering:
+        if lender.runs and recovering:
             lender.end_runs()
-        guests += lender.take_runs(space)
+        elif lender.runs:
+            guests += lender.take_runs(space)
         jobs += _jobs_of(guests)
         if not jobs and not queued and prefill.needed and not cost.cpu.rest_s:
             jobs = prefill.queue.take(Rank.SPARE, pace.chunk(pace.unhurried_s(now)), space.slots, space)
@@ -170,9 +171,14 @@ class BatchPlanner:
         prefill = self._prefill
         spare_s = 0.0 if line.behind(0) else min(line.spare_s(1, checks_s, paced=True) - checks_s, prefill.pace.chunk_s)
         urgent = bool(prefill.queue.waiting[Rank.URGENT])
-        if spare_s < self._least_s and starts_at < self._prefilled_at + checks_s / (0.5 if urgent else 1 - TURNS_PART):
+        too_soon = starts_at < self._prefilled_at + checks_s / (0.5 if urgent else 1 - TURNS_PART)
+        # A worker's batches may come so far apart that the time alone would allow prefill in every one.
+        if spare_s < self._least_s and (too_soon or self._prefilled_last):
+            self._prefilled_last = False
             return []
-        if jobs := self._prefills(max(spare_s, checks_s), 1, 0, space):
+        jobs = self._prefills(max(spare_s, checks_s), 1, 0, space)
+        self._prefilled_last = bool(jobs)
+        if jobs:
             self._prefilled_at = starts_at + checks_s
         return jobs
 

@@ -21,6 +21,7 @@ from draftcell.pool.forecast import (
 from draftcell.pool.snapshot import HOME, NOWHERE, Snapshot
 
 LAG_TOKENS = 2  # by which a copy trails a reply that has only its due turns, so that no copying can close the gap
+LASTING_S = 12.0  # that a reply may still take
 NARROW = 8  # verifiers. With more, the margin on one helper's loss covers a second.
 OWN_PART = 0.25  # of the sessions that an heir would inherit, which its own cell may always have
 
@@ -89,7 +90,8 @@ class Risk:
     def worth(self) -> Flags:
         """The texts that are copied to keep it within its aim.
 
-        A text cannot be divided, so one that would take much of a single heir's time is among them whatever it costs.
+        Two kinds are among them whatever they cost. One would take much of a single heir's time, since it cannot be
+        divided. The other will last so long that newcomers would be refused for the room that it takes.
         """
         pool = self.pool
         if not (self.inherited and self.heirs.any()):  # a move needs every text, whatever that costs
@@ -97,7 +99,9 @@ class Risk:
         quickest = pool.speeds[int(self.rates.argmax())]
         cold = pool.least(pool.cold, self.heirs)
         long = pool.whole > SHORT_PART * self.most_s * self.rates.max()
-        return self.texts & (long | worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come))
+        lasting = pool.to_come * pool.token_s[pool.host] > LASTING_S
+        worthy: Flags = long | lasting | worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come)
+        return self.texts & worthy
 
     @cached_property
     def dear_s(self) -> float:

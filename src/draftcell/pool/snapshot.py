@@ -123,6 +123,12 @@ class Snapshot:
         return np.where(outlived, together, np.eye(len(self.rows), dtype=bool))
 
     @cached_property
+    def token_s(self) -> Floats:
+        """Between a session's turns on each verifier, if all of its sessions shared them equally."""
+        token_s: Floats = np.maximum(self.running / self.turns_s, [speed.batch_s for speed in self.speeds])
+        return token_s
+
+    @cached_property
     def parts(self) -> Floats:
         """Each verifier's part of the room that is kept for its zone's loss. It goes by their rates of prefill."""
         zones_rates = self.together @ (self.rates * self.staying)

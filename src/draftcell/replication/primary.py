@@ -48,9 +48,7 @@ class Held(NamedTuple):
 class Occupant(Protocol):
     """What serves the phones during a primary's epoch."""
 
-    @property
-    def open(self) -> bool:
-        """Whether it answers phones."""
+    open: bool  # it answers phones
 
     def adopted(self, adopted: Adopted, now: float) -> None:
         """These came from another server's copy, and may have changed sessions that are being served."""

@@ -30,12 +30,19 @@ Links = Mapping[str, Sequence[PhoneConnection]]
 
 def listen(links: Links, phones: Iterable[str], since: float) -> dict[str, float]:
     """When each phone was last heard directly. If most have been quiet since that time, those are pinged, once."""
-    direct = {phone: [link for link in links.get(phone, ()) if not link.relayed] for phone in phones}
-    heard = {phone: max((link.heard_at for link in each), default=-inf) for phone, each in direct.items()}
-    quiet = [phone for phone, at in heard.items() if at < since]
+    heard, quiet = {}, []
+    for phone in phones:
+        last_at = -inf
+        for link in links.get(phone, ()):
+            if link.heard_at > last_at and not link.relayed:
+                last_at = link.heard_at
+        heard[phone] = last_at
+        if last_at < since:
+            quiet.append(phone)
     if 2 * len(quiet) > len(heard):
-        for link in (link for phone in quiet for link in direct[phone] if link.pinged_at <= link.heard_at):
-            link.ping()
+        for link in (link for phone in quiet for link in links.get(phone, ())):
+            if not link.relayed and link.pinged_at <= link.heard_at:
+                link.ping()
     return heard
 
 
@@ -92,7 +99,8 @@ class Reach:
         self._all_here_at = now if phones_there <= len(links) else max(self._all_here_at, self.heard_at)
         if self._lost("", self._all_here_at + 2 * PROMISED_WAIT_S, now):  # they would have dialled this server too
             return True
-        lost = [phone for phone, at in self.sample.items() if self._lost(phone, at + quiet_s + FRESH_S, now)]
+        due = ((phone, at + quiet_s + FRESH_S) for phone, at in self.sample.items() if now > at + quiet_s + FRESH_S)
+        lost = [phone for phone, due_at in due if self._lost(phone, due_at, now)]
         unasking = sum(not any(link.relays for link in links.get(phone, ())) for phone in lost)
         relayed = sum(any(link.relayed for link in links.get(phone, ())) for phone in lost)
         if not (most := unasking > 0 and 2 * (unasking + relayed) > len(heard)):

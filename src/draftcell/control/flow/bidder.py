@@ -71,7 +71,9 @@ class Bidder:
             self.filler, self._spare = True, 0.0
         if paid_until < now - CREDIT_S:
             paid_until = now - CREDIT_S
-        self._read_until = max(self._read_until, now - READER_AHEAD_S) + (gained + guessed) / READING_TOKENS_S
+        if self._read_until < now - READER_AHEAD_S:  # she has had to wait, and reads on from here
+            self._read_until = now - READER_AHEAD_S
+        self._read_until += (gained + guessed) / READING_TOKENS_S
         paid_until += (gained + guessed) * market.floor_token_s
         self._paid_until = paid_until if paid_until < now + CREDIT_S else now + CREDIT_S
 

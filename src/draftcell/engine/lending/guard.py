@@ -78,6 +78,7 @@ class Guard:
         self._places: set[tuple[str, str]] = set()  # see `Room`
         self._unasked = 0  # the room of the newcomers since the last review
         self._crowded_out: list[bytes] = []
+        self._unpooled = False  # it has no cache and nobody to borrow from, so a review finds nothing to do
         self._too_slow = False  # this verifier, for the failover of even one session that has a whole copy
 
     @property
@@ -122,7 +123,7 @@ class Guard:
         placement, helpers = self._placement, self._helpers
         wanted = helpers.changed or helpers.hurried or now < max(self._wanted_at, self._held_at) + PROMISED_WAIT_S
         helpers.steady = self._latest is not None and not wanted and self._latest[1].holds(len(placement.texts))
-        due = now >= self._reviewed_at + (STATUS_EVERY_S if helpers.steady else REFRESH_EVERY_S)
+        due = now >= self._reviewed_at + (STATUS_EVERY_S if helpers.steady or self._unpooled else REFRESH_EVERY_S)
         if due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
@@ -293,12 +294,15 @@ class Guard:
             budget.refresh(now)
         own, self._reviewed_at = (around := self._surroundings()).own, now
         placement.own = replace(own, sessions=own.sessions - placement.at_home)
+        if now < self._restarting_until:  # a drain brings more guests than any refusal here could make up for
+            placement.own.uncopied = 0
         placement.most_at_home = around.most_sessions - placement.own.sessions
         placement.cached_at = {key: at for key, at in placement.cached_at.items() if now < at[1] + PROMISED_WAIT_S}
         self.most_s, self.hosted = failover_s(own.speed), placement.away > 0
         busy = self.hosted or placement.passed_on.any() or any(helper.sessions for helper in helpers.all.values())
         held_up = own.leaving_s is not None and own.leaving_s < LEAVE_WITHIN_S - PROMISED_WAIT_S  # its drain
         crowded = own.sessions > ROUND_S * own.speed.turns_s / (1 + held_up)
+        self._unpooled = not (placement.prefill.needed or busy or around.lenders)
         if not (placement.prefill.needed or busy or (around.lenders and crowded)):
             helpers.follow([], now)  # with no caches, a verifier that has the turns needs no pool
             self._latest, self.inheritable_at, helpers.changed, placement.homeless = None, inf, False, False

@@ -183,7 +183,8 @@ class GuestTexts:
         return sum(now < text.live_until for guest in self.cells.values() for text in guest.texts.values())
 
     def tick(self, now: float) -> None:
-        self._release(now)
+        if self.intake.held:
+            self._release(now)
         if now < self._sweep_at:
             return
         self._sweeps, self._sweep_at = self._sweeps + 1, now + STATUS_EVERY_S

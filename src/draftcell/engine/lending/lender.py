@@ -62,7 +62,7 @@ class Lender:
         # Loans pile up only before a verifier that has hung, and their primaries soon give up on them.
         self._offered = deque[Guests](maxlen=2 * MOST_WAITING_BATCHES)  # for spare slots
         self._due = deque[Guests](maxlen=MAX_SEATS)  # whose text is cached only here
-        self._runs: list[Guests] = []  # between two batches
+        self.runs: list[Guests] = []  # between two batches
         self._answers: list[tuple[str, Lent]] = []  # with their servers. A leg's must not overtake the one before.
         self._legs = 0  # so far, which numbers them
 
@@ -101,7 +101,7 @@ class Lender:
 
     @property
     def has_guests(self) -> bool:
-        return bool(self._due or self._offered or self._runs)
+        return bool(self._due or self._offered or self.runs)
 
     def may_pause(self, now: float) -> bool:
         """A cell is about to move here, and the others want only copies. A verifier that workers share runs on."""
@@ -187,7 +187,7 @@ class Lender:
 
     def take_runs(self, space: Space) -> list[Guests]:
         """Loans that go on in the slots that are left. One that finds none is answered."""
-        runs, self._runs, taken, cache = self._runs, [], [], self._prefill.cache
+        runs, self.runs, taken, cache = self.runs, [], [], self._prefill.cache
         may_grow = self._prefill.budget.may_grow == NO_LIMIT
         for group in runs:
             guests, group.in_batch = group.in_batch, []
@@ -204,8 +204,8 @@ class Lender:
 
     def end_runs(self, now: float = inf) -> None:
         """Answer the loans that are between two batches, if their legs are over by then."""
-        for group in [group for group in self._runs if group.answer_by <= now]:
-            self._runs.remove(group)
+        for group in [group for group in self.runs if group.answer_by <= now]:
+            self.runs.remove(group)
             self._end_leg(group)
             self.send_answers()
 
@@ -217,7 +217,7 @@ class Lender:
             group.take_verdicts(verdicts)
             self.sequences += len(group.in_batch)
             if next_ends_at <= group.answer_by:
-                self._runs.append(group)
+                self.runs.append(group)
                 continue
             lent = self._end_leg(group)
             if now + LEG_S / 2 <= group.run_until:
@@ -263,10 +263,10 @@ class Lender:
         lent.next_leg = self._legs
         lent.going_on = [place for place, guest in enumerate(last.loans) if guest in going_on]
         for guest in going_on:
-            guest.start, guest.text.live_until = guest.job.position + 1, now + LIVE_S
+            guest.start = guest.job.position + 1
         leg = Guests(last.server, last.cell, last.serial, [*going_on], last.until, leg=self._legs, in_batch=going_on)
         leg.run_until, leg.answer_by = last.run_until, now + LEG_S
-        self._runs.append(leg)
+        self.runs.append(leg)
 
     def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:
         """The rest of a loan waits for the next batch, since a turn that goes back loses two. An offer's goes back."""

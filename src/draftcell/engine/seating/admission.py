@@ -68,6 +68,8 @@ class Admission:
         self._arrivals, self._reviewed_at, self._full = 0, now, None
         self._resuming = {phone: until for phone, until in self._resuming.items() if until > now}
         self._staff = {phone: until for phone, until in self._staff.items() if until > now}
+        if self._refused and self._pool_full():  # those who wait ask too seldom to see each moment of it
+            self._pool_full_at = now
         if now >= self._swept_at + ANSWER_S or not self._refused:
             self._swept_at = now
             self._refused = {phone: times for phone, times in self._refused.items() if times[1] > now}

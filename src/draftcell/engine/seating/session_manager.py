@@ -52,6 +52,7 @@ class SessionManager:
         engines: Engines,
     ) -> None:
         desk = self._desk = Desk(scheduler, migrations, composer, guard, room, engines)
+        self.open = False  # the primary has been confirmed, and is taking requests
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts, self.board, self.admission, self.migrations = desk.starts, desk.board, desk.admission, migrations
         self.flush = scheduler.outbox.flush
@@ -69,10 +70,6 @@ class SessionManager:
         self._long_requests = LongRequests(desk)
         self.adopted, self.moved_away = self._arrivals.adopted, self._arrivals.moved_away
         self._review_at = 0.0
-
-    @property
-    def open(self) -> bool:
-        return self._desk.open
 
     @property
     def ready(self) -> bool:
@@ -142,7 +139,8 @@ class SessionManager:
 
     def tick(self, now: float, elapsed_s: float, serving: bool, closing: bool) -> None:
         """While it is `closing`, new sessions are refused."""
-        self._desk.open, self._desk.closing = serving, closing
+        self.open = self._desk.open = serving
+        self._desk.closing = closing
         if not serving:
             return
         if not self.inherited:
