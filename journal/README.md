@@ -32,6 +32,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Staff go first](staff.md)
 - [Waits that were excused, and which of them had to be](exceptions.md)
 - [Nobody is admitted while a limit or a forecast fails](one-rule-for-admission.md)
+- [The door: a newcomer is answered at once](the-door.md)
 
 ## The uplink
 
@@ -53,6 +54,8 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [A snapshot, one forecast and a plan](one-forecast.md)
 - [What a hosted session loses, and how much came back](even-prices.md)
 - [A cheaper quiet pool, two lost helpers, and rules that would not go](quiet-pools.md)
+- [Room for one loss, owned by each verifier](room-for-one-loss.md)
+- [A helper runs a session on](runs-on-helpers.md)
 - [Notices, and what riders share](notices.md)
 
 ## CPU and hubs

@@ -1,0 +1,47 @@
+# Room for one loss, owned by each verifier
+
+## The problem
+
+0.6.0 kept room for two overlapping losses, always. That halved `hub-lost`'s goodput ([why](two-hubs.md)), and on three GPUs it meant copying nearly every text. After a real loss it went on reserving for two more, so the survivors refused riders just when they were most needed.
+
+Each cell also guessed its share of a helper's room. With many cells on a few verifiers the guesses did not add up: either the room was overfilled, or most of it stood unused.
+
+## The choice
+
+- `losses` in the fleet file is 1 by default, and counts zones. [The manual](../docs/pool.md#room-for-a-loss) has the promise.
+- The room is spent when a loss comes. For 15 minutes the survivors admit as if the lost verifier were there, within what they could prefill in 5 s.
+- Each verifier counts its own guests' cold text (`engine/lending/intake.py`), and lets a prompt in only when that fits. Cells only tell it what the other zones could prefill.
+
+## When a copy pays
+
+A copy frees its text's part of the budget for as long as the reply lasts, and costs one more prefill. `worth_copying` compares the two. These are simulated, for three GPUs at 80 asks a second, before [legs](runs-on-helpers.md).
+
+| A copy must gain this many times its cost | Tokens/s | Times prefilled |
+| --- | --- | --- |
+| 1.5 | 5,826 | 1.42 |
+| 2.5 (chosen) | 6,201 | 1.11 |
+| 4 | 5,996 | |
+| Never copy | 6,182 | |
+
+The top is flat, and the differences beside it are about those between seeds. But never copying shuts a cell that has a few long replies, so two kinds are copied whatever they cost: a text that would take much of one heir's time, and a reply with over 12 s to go.
+I first left dear texts uncopied in a drain too, and then tried a lower aim for the failover, of 0.64 of its limit. Both shut cells. A move now copies every text.
+
+## What one loss costs
+
+Five crowded caches of 32,000 tokens, simulated, with one server drained:
+
+| `losses` | Tokens before the drain, in 10 s | In the drain |
+| --- | --- | --- |
+| 1 | 14,140 | 29 refusals, and newcomers wait up to 10 s |
+| 2 | About 11,600 | No refusal |
+
+A drain uses the room that a loss would, so with room for one it must be won back from newcomers.
+
+## A drain and a loss at once
+
+A verifier's guests would be prefilled ahead of its own riders after its own loss, so they count against its cell's failover. In a restart that shut the successor's door for the guests that it had just taken over.
+With a pause of one more server during that drain, the longest wait was 4.3 to 4.6 s in 0.6.0, and 4.4 to 4.8 s with guests counted, but with 384 refusals against 53. So counting them bought nothing, and they are not counted while a server of the pool restarts.
+
+## At a surge's peak
+
+In a shortened `push-alert`, simulated, a kill of one verifier at the peak gave a longest wait of 1.32 s, and a pause gave 1.68 s.

@@ -1,0 +1,63 @@
+# The door: a newcomer is answered at once
+
+## The problem
+
+0.6.0 kept its promises by holding riders. A newcomer took a seat, and then waited in one of several queues until a forecast fitted. She was told of her progress, which was mostly other riders' progress, so her client never gave up.
+In an overload the queues outlasted everyone's patience. Riders left, their prompts were prefilled for nobody, and those who came back stood in line again. `status` saw no broken promise, since the promises begin at admission.
+
+A rider is on time if token n reaches her within 2 + n/5 s of her first ask ([how that is counted](riders-on-time.md)). So a wait of much over a second has already lost her, and to keep her in line only makes the next rider late too.
+
+## The choice
+
+`engine/seating/door.py` is a function from plain values to yes, or the limit that says no. [The manual](../docs/scheduling.md#admission) has its rules. Four things made it work.
+
+**The line is bounded by time, and by what is ahead of her.** Her own length does not count, or a long prompt could never enter. A line of 0.9 s made about 8% of the admitted first asks late, since the prefill, the first batch and the save all come after it. With 0.7 s they are on time.
+
+**First asks go first.** A rider who was refused a second ago is late whatever happens. In order of arrival, an overload makes everybody late by the same amount. With first asks ahead, most of the seats go to riders who can still be on time.
+That alone would starve the refused, so they have one seat in five, the longest waiting first. This is what trades `on_time` against `whole`.
+
+**The time to ask again grows with the backlog,** so that refusals cost a cell about the same however many wait.
+
+**A client hears only of its own progress.** An empty ack now means that this request's prompt has advanced.
+
+## One status for each request
+
+A request's state was spread over several sets and flags, and each change had to keep them in step. `engine/seating/pending.py` now gives it one status, with a table of the allowed moves. The session manager was split by job at the same time.
+
+## The reader's deadline
+
+`flow` had a floor rate, with a credit of at most a few seconds, and a deadline for turns. Neither knew when a reader would run out of text. Each bidder now keeps that time, and its bid climbs through the going price 0.6 s before it.
+
+These are simulated.
+
+| Design | `rush-hour`: tokens/s, and the slowest 5% | `token-cost`: on time, the slowest 5%, tokens/s |
+| --- | --- | --- |
+| The floor alone | 6,276; 5.53 | 72.8%; 2.2; 4,067 |
+| The floor, with no cap on its credit | The slowest 5% fell to 5.07 | Not run |
+| The floor and the reader's deadline | 6,279; 5.51 | 99.4%; 4.6; 3,673 |
+
+So it costs `token-cost` a tenth of its goodput, and I took that. Below 5.5 tokens a second for each rider the deadline is off, since everyone would be overdue and no draft would be waited for. An operator who names a floor gets only that floor.
+It hardly matters in an overload with a lost verifier: a shortened `push-alert-lost` had 63.0% on time with it, and 62.4% without.
+
+## What it gained
+
+These are simulated, and [the manual](../docs/performance.md) has real runs. "Short" runs have the scenario's load for part of its time.
+
+| Scenario | 0.6.0 | Now |
+| --- | --- | --- |
+| `line` | 78.1% on time; 1.46 times prefilled | 100%; 1.12 (short) |
+| `push-alert` | 78.3%, and 25,643 refusals | 95.2%, and 3,474; nobody parked |
+| `push-alert-lost` | 44%; 12,172 tokens/s | 63%; 12,017 (short) |
+
+**Most of `push-alert`'s gain is the bench's, and not the product's.** The shaper used to drop a leaving phone's last message. With only that mended, the old admission has 90.9% on time and 4,301 refusals.
+
+## What was considered and not built
+
+- **Holding saved tokens back,** to release one during a failover. It would pass the 2 s with no more capacity, but only by changing what the promise means.
+- **The shortest remaining reply first,** where seats are the limit. It would free seats sooner, at the cost of the long replies' readers.
+
+## What is left
+
+- `plan` can still seat fewer riders with drafts than without.
+- An heir that is over its limits refuses its own newcomers for a while, where 0.6.0 parked them. In `test_long_neighbours.py` the longest wait from a first ask to admission fell from 7.8 s to 6.2 s.
+- A turn costs a hub's worker about 2% more calls than before. One test of a starved hub stood at 1.96 s of its 2 s, and had to be given 14% more CPU.
