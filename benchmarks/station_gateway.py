@@ -14,14 +14,16 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from itertools import count
 from pathlib import Path
 
 import aiohttp
 import numpy as np
 import uvloop
 
-from draftcell.client import Client, Request
+from draftcell.client import Client, RefusedError, Request
+from draftcell.gateway.pool import SEAT_WITHIN_S
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.net.credentials import Credentials
 from draftcell.settings import CellSettings, Fleet, ModelSettings, ServerSettings, cell_urls, save_fleet
@@ -55,8 +57,11 @@ async def measure(fleet, url, streams, probes):
 
     async def directly(name):
         async with Client(cell_urls(fleet, 0), issuer.issue("phone", name), remember=False) as client:
-            await anext(aiter(client.ask(Request("Next train?", secrets.randbits(63), 3), new=True)))
-            return time.monotonic()
+            with suppress(RefusedError):
+                request = Request("Next train?", secrets.randbits(63), 3)
+                await anext(aiter(client.ask(request, new=True, seat_within_s=SEAT_WITHIN_S)))
+                return time.monotonic()
+        return np.inf
 
     async def probe():
         for _ in range(probes // AT_ONCE):
@@ -81,7 +86,7 @@ async def measure(fleet, url, streams, probes):
         print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}; {np.isinf(waits).sum()} refused")
 
 
-def main(streams=980, probes=300, first_port=12_400):
+def main(streams=980, probes=100, first_port=12_400):
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
 
         def start(*arguments, **options):
@@ -90,14 +95,13 @@ def main(streams=980, probes=300, first_port=12_400):
             return process
 
         (secret := Path(folder, "secret")).write_text(secrets.token_urlsafe(32))
-        servers = [
-            ServerSettings(name=name, host="127.0.0.1", port=first_port + 3 * at) for at, name in enumerate("abc")
-        ]
+        ports = ({"port": at, "peer_port": at + 1, "admin_port": at + 2} for at in count(first_port, 3))
+        servers = [ServerSettings(name=name, host="127.0.0.1", **next(ports)) for name in "abc"]
         model, cells = ModelSettings(max_batch=1000, fixed_ms=200), (CellSettings(id=0, home="a"),)
         fleet = Fleet(servers=tuple(servers), cells=cells, model=model, secret_file=str(secret))
         save_fleet(file := Path(folder, "fleet.toml"), fleet)
         for name in "abc":
-            start("serve", "--name", name, "--data", Path(folder, name), stderr=subprocess.DEVNULL)
+            start("serve", "--name", name, "--data", Path(folder, name))
         gateway = start("gateway", "--riders", "--port", "0", "--drafter", "none", stdout=subprocess.PIPE, text=True)
         url = re.search(r"http://\S+/v1", gateway.stdout.readline())[0]
         time.sleep(10)

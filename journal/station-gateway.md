@@ -40,7 +40,14 @@ The phone never quotes such a session, since the cell's blocks may be those of t
 
 ## Measured
 
-`benchmarks/station_gateway.py` times a first token beside 980 streams. It has not been run yet.
+The goal was 1,000 streams, and under 50 ms added to a first token at p99. **It was not shown.** All runs of `benchmarks/station_gateway.py` shared a machine whose load was 20 to 60 on 32 cores.
+
+| Streams | Result |
+| --- | --- |
+| 20, with 8 probes each way | A new rider's first token took 485 ms at the median, and a new phone's 356 ms. Batches take 200 ms, so the token's check may often cost a whole one. |
+| 980 | Two runs did not end within 170 and 200 s, though the second had only 40 probes each way. In the first the gateway used two thirds of a core, and the primary a quarter. |
+
+Why those did not end was not found. A probe that waits for ever would be a bug, so try that first, on quiet cores. To save the check's handshake, a new rider's phone could take over its link.
 
 ## Not built
 
