@@ -452,3 +452,72 @@ The replacement is sound for what the test's name claims, since a wait before a 
 
 d74c0086 keeps its seed and its check, but marks another test that used to pass as [expected to fail](bugs/deaf-primary-misleads-the-election.md). The bug is reopened and listed, and is neither traced nor mended.
 The mark accepts any failure that the seed reports, so it would hide a wrong text there as well as the late resume.
+
+## From dbc1ef66 to 0.7.0
+
+The changes to existing tests and to `lab/check` were read, apart from their writing. The vectors were not read, and the simulator's judge was read only in part.
+Five loosened tests were also run in their old form on the new code, once each, in the simulator. All five fail. No fault was planted.
+
+Four commits are named here by the start of their titles:
+
+| Name | Title, after "Change a test:" |
+| --- | --- |
+| Room | keep room for one loss, let each verifier own it, and answer newcomers at once |
+| Status | give each request one status, and split the session manager by job |
+| Describe | describe and test the new admission, and call this release 0.7.0 |
+| Bound | bound a refused rider's wait, ease one starved hub by 14%, and unmark two mended bugs |
+
+### Weaker, and hiding a regression
+
+All four are in Bound, which changes 13 source files too. None was mended when this was written. Its message does not mention the first two.
+
+| Test | Change, and the reason given | The old test on the new code |
+| --- | --- | --- |
+| `flow` comes near the ceiling and beats its rivals, with chains and with trees | Three cases of four set `floor_tokens_s = 2`, since the default now [spends tokens on keeping readers in text](the-door.md). So they no longer test the default. | On the small `token-cost`, the default gives 460 tokens/s, where `cohorts` gives 465. That is 82% of the ceiling, and the limit is 89%. With trees it gives 487, where `tetris` gives 493: 87% of the ceiling, for a limit of 96%. |
+| A drain among crowded caches refuses nobody | It sets `losses = 2`, with no reason given. It has one drain and no overlapping losses. | With the default of one loss, riders are refused or told to wait during the drain. |
+| An heir refuses none of its own riders after a failover | A refusal is allowed, if the rider is admitted within 7 s of her first ask. The test now covers three cells' riders, and not one's. | Two of the six riders are refused, five times in all. The longest wait is 6.2 s, so the 7 s follows the result, and is no promise. |
+| Riders keep their turns when all of a hub's servers are starved | A call costs 14% less. A turn takes about 2% more calls than it did, and the commit says that the case had stood at 1.96 s and failed at three other seeds of eight. | A rider waits over 2 s, which breaks Fair. This eases a fault test's workload, where the rule is to fix the system. |
+
+The first is a deliberate trade, and a new test holds the default on `token-cost` to 95% on time and 85% of the old floor's goodput. But the default no longer beats its rivals there, and the tests' names still say that it does.
+With trees, only 83% are on time for that price, and neither case tests the default.
+
+### Looser, with cause
+
+| Commit | Change | Why, and what is left |
+| --- | --- | --- |
+| e2dc3393 | In a pool of up to eight zones with caches, a loss beyond `losses` gives every cell 5 s, where the cells that it did not lead had 2 s. | The default is now room for one loss. The promise changed in another commit, Describe. The checker excuses more than that promise names: a third loss with `losses = 2`, and a second one within 1 s of a repair. So tests and storms that set `losses = 2` keep their limits only for two losses. |
+| e2dc3393, Room | Tests of overlapping losses set `losses = 2`. So do the pool's tables, by default. | They test the old promise. Tests that do not name `losses` now run with one. |
+| Describe | Two of the pool's tables use texts of 900 and 1,100 tokens, for 450 and 600. | A quick helper with a slot for everyone has more time for its loss. The old lengths were dropped, and not kept with their new answers. |
+| Bound | A warm standby's test ignores refusals before its fault. The test of the first token's histogram asks again after a refusal. | The line of prompts is now bounded. No refusal is allowed from the fault on. |
+| 21e68053 | A full cell's drain has 22 s in all, for 20 s and then 2 s. | The last step took 2.8 to 7.3 s in three of six other seeds of 0.6.0. Nothing now bounds that step by itself. |
+| cd0e7bc2 | The judge lets unread tokens give way to a text that another cell saved and never acknowledged. It reads a doubt from the last recovery's record. | Both were false alarms, and each has a planted fault just outside it. It also newly owes replies that are plainly later than an erasure. |
+| d90df9cf | The judge owes no expiry for the time that only a stopped primary's disk saw. | Two seeds were false alarms. A test plants overdue text across a takeover. |
+| 198b7d05 | A deposed primary may acknowledge what its successor has, where it could acknowledge nothing. | It can be paused just before it sends. The promise and its row in the independent check's list changed together, and the title does not say so. No checking code changed. |
+| 4341ee13 | The tests that a date leaves a template's checksum alone are gone. | So is that feature. The changelog has the upgrade step. |
+| b4962593 | Three expected failures are replaced by tests of two new rules. | They asked a lone folder or an old process to drop text. A site that missed an upgrade now stops serving, and no test says that its erased text goes before it is upgraded. |
+| d2211bda | Three expected failures with a bare phone are replaced by tests of a restarted client. | A client that has kept nothing is still expected to fail. |
+| cd8f9cdd | A request whose notice is in a silent cell gets a refusal, and not an error. A running reply's probe resumes if it is told to wait. | Both follow the fixes. The message names only the first. The second newly forbids any error. |
+| 2e078f56, d898f22a, 5acf0ac4 | Two gateways replace one. A probe asks only after a return home. A silent crowd closes its links before it leaves. | A gateway now resumes a repeated request, a probe never repeats an ask, and a `Leave` now arrives. The limits are the same. |
+| 7c041172 | The warning of a dead store may be in `upgrade`'s last words. | A first look can outlast the test's 0.1 s. |
+
+### As strict, or stricter
+
+| Commit | Change |
+| --- | --- |
+| Status, 613f7bff, 03ebcbe0, a5ae5ca9, 1806c145, 79e6e96f, 6ca0e60e | New names, fields or arguments. Each planted fault makes the same edit in its method's new home. |
+| 8a59fa28, 8c4886d6, ac0bb274, cd8f9cdd, dd5ddd8a, 4341ee13, Bound | Expected failures must now pass. Bound left [one of its two bugs](bugs/one-verifier-ends-a-recovery-early.md) listed as open. |
+| 79e80506, bac74834 | The checker gathers new figures and changes no verdict. The judge reads a lone standby's agreement from the wire, and no longer asks the server. |
+| ccb5e383, d87e2e7e, 5a04f12d, 015f10fe, 34a01436, 8b88e379, c165fee3 | The expected values follow new behaviour, which each commit states. |
+| 09b29001, ed8c9972, fbd7b759, a756928d | Harder or further cases. The chaos of trees leaves out the new fleet of zones. |
+
+### Titles that do not say that a test changed
+
+Each of these changed a test that was new in this release.
+
+| Commit | Change |
+| --- | --- |
+| 7528d5b6 | `measure` must catch another planted engine, with prompts of 16 tokens and replies of 8, for 100 each. No reason is given, and this test no longer shows that it catches `RoundsByBatch`. |
+| 6875f70a | A return home is put off by 20 s at most, for 600 s. |
+| 0bea82ba | Requests are counted on time, and not riders. |
+| 305c9aa2 | Unread files are tested on a home, a standby and a spare, where a home and a standby had been tested in two sizes of fleet. |
+| 14f3d869, 64ffc423, d3d12614 | A gateway on vLLM must make a tool call, `measure` has new words, and a fixture does without `monkeypatch`. |
