@@ -33,7 +33,7 @@ Five crowded caches of 32,000 tokens, simulated, with one server drained:
 | `losses` | Tokens before the drain, in 10 s | In the drain |
 | --- | --- | --- |
 | 1 | 14,140 | 29 refusals, and newcomers wait up to 10 s |
-| 2 | About 11,600 | No refusal |
+| 2 | About 11,600 | From none to a few refusals |
 
 A drain uses the room that a loss would, so with room for one it must be won back from newcomers.
 
@@ -41,6 +41,13 @@ A drain uses the room that a loss would, so with room for one it must be won bac
 
 A verifier's guests would be prefilled ahead of its own riders after its own loss, so they count against its cell's failover. In a restart that shut the successor's door for the guests that it had just taken over.
 With a pause of one more server during that drain, the longest wait was 4.3 to 4.6 s in 0.6.0, and 4.4 to 4.8 s with guests counted, but with 384 refusals against 53. So counting them bought nothing, and they are not counted while a server of the pool restarts.
+
+## A shorter line is no reason to leave a full verifier for another
+
+At first a newcomer went to any helper whose line of prompts was clearly shorter than her home's. Among seven equally full verifiers one always is, by chance. Nearly half of the sessions became guests, whose loss has 2 s and not 5, so they needed copies.
+Those cells admitted 113 to 133 riders where 0.6.0 admitted 129 to 136, and the loss of two servers made guests wait up to 2.54 s, though `losses` was 2. Now a line counts only at a helper that has free slots, or quicker turns. The same fleets admit 126 to 135, and wait 1.68 s at most.
+
+The forecast still supposes the loss of the two helpers with the most cold text, and not of a host and the holder of its copies. That pair is what made the guests late, and it is now rare but not ruled out.
 
 ## At a surge's peak
 

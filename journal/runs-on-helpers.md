@@ -13,7 +13,7 @@ These are simulated tokens a second, for three GPUs in a steady overload of 80 a
 
 | Design | Tokens/s | Why it lost or won |
 | --- | --- | --- |
-| A run of 0.2 s with one answer at its end (ONEANSWER) | 6,201 | The session idles for a round trip and a save between runs. |
+| A run of 0.2 s with one answer at its end (915efd16) | 6,201 | The session idles for a round trip and a save between runs. |
 | The same, with runs of 0.3 s | 6,190 | No gain, and lumpier text. |
 | A run of 1 s, answered in legs of 0.2 s, first try | 6,368 | A short leg's answer overtook the one before it. The primary dropped both, and riders waited up to 1.68 s. |
 | Legs, answered in order | 6,647 | Chosen. |

@@ -469,7 +469,7 @@ Four commits are named here by the start of their titles:
 
 ### Weaker, and hiding a regression
 
-All four are in Bound, which changes 13 source files too. None was mended when this was written. Its message does not mention the first two.
+All four are in Bound, which changes 13 source files too. Its message does not mention the first two. The old forms of the last three have since come back as expected failures, each with its bug, and the changelog states the first.
 
 | Test | Change, and the reason given | The old test on the new code |
 | --- | --- | --- |
@@ -498,6 +498,7 @@ With trees, only 83% are on time for that price, and neither case tests the defa
 | d2211bda | Three expected failures with a bare phone are replaced by tests of a restarted client. | A client that has kept nothing is still expected to fail. |
 | cd8f9cdd | A request whose notice is in a silent cell gets a refusal, and not an error. A running reply's probe resumes if it is told to wait. | Both follow the fixes. The message names only the first. The second newly forbids any error. |
 | 2e078f56, d898f22a, 5acf0ac4 | Two gateways replace one. A probe asks only after a return home. A silent crowd closes its links before it leaves. | A gateway now resumes a repeated request, a probe never repeats an ask, and a `Leave` now arrives. The limits are the same. |
+| Keep guests off full verifiers | The crowd that staff must pass waits over 3 s at the median, for 4 s. The old station's newcomers and its guests together fit its 44 seats, where the newcomers were fewer than 15. | The first only shows that there is a crowd, and staff keep their 1.5 s. The second had passed only because a lost `Leave` kept the old seats taken. |
 | 7c041172 | The warning of a dead store may be in `upgrade`'s last words. | A first look can outlast the test's 0.1 s. |
 
 ### As strict, or stricter
@@ -505,7 +506,7 @@ With trees, only 83% are on time for that price, and neither case tests the defa
 | Commit | Change |
 | --- | --- |
 | Status, 613f7bff, 03ebcbe0, a5ae5ca9, 1806c145, 79e6e96f, 6ca0e60e | New names, fields or arguments. Each planted fault makes the same edit in its method's new home. |
-| 8a59fa28, 8c4886d6, ac0bb274, cd8f9cdd, dd5ddd8a, 4341ee13, Bound | Expected failures must now pass. Bound left [one of its two bugs](bugs/one-verifier-ends-a-recovery-early.md) listed as open. |
+| 8a59fa28, 8c4886d6, ac0bb274, cd8f9cdd, dd5ddd8a, 4341ee13, Bound | Expected failures must now pass. |
 | 79e80506, bac74834 | The checker gathers new figures and changes no verdict. The judge reads a lone standby's agreement from the wire, and no longer asks the server. |
 | ccb5e383, d87e2e7e, 5a04f12d, 015f10fe, 34a01436, 8b88e379, c165fee3 | The expected values follow new behaviour, which each commit states. |
 | 09b29001, ed8c9972, fbd7b759, a756928d | Harder or further cases. The chaos of trees leaves out the new fleet of zones. |

@@ -39,6 +39,17 @@ These are simulated.
 So it costs `token-cost` a tenth of its goodput, and I took that. Below 5.5 tokens a second for each rider the deadline is off, since everyone would be overdue and no draft would be waited for. An operator who names a floor gets only that floor.
 It hardly matters in an overload with a lost verifier: a shortened `push-alert-lost` had 63.0% on time with it, and 62.4% without.
 
+## Why `plan` seated fewer riders with drafts
+
+I expected drafts to be taking time that they did not repay. They were not: with 430 riders on `assistant`'s costs, chains gave 3,547 tokens/s and no drafts 2,386. But `flow` holds its slowest riders at the floor, and gives the rest to the quick.
+`plan` set the floor to the rate that it then demanded, and its rate also counts the wait for each first token. So the slowest 5% had 4.97 tokens/s for a goal of 5, at almost any size of crowd. `plan` now supposes a floor a tenth higher.
+
+| 455 riders, simulated for 55 s | Floor | Tokens/s | The slowest 5% |
+| --- | --- | --- | --- |
+| No drafts | 6 | 2,381 | 4.83 |
+| Chains | 5.5 | 3,480 | 5.43 |
+| Ranked guesses | 5.5 | 3,739 | 5.37 |
+
 ## What it gained
 
 These are simulated, and [the manual](../docs/performance.md) has real runs. "Short" runs have the scenario's load for part of its time.
@@ -58,6 +69,5 @@ These are simulated, and [the manual](../docs/performance.md) has real runs. "Sh
 
 ## What is left
 
-- `plan` can still seat fewer riders with drafts than without.
 - An heir that is over its limits refuses its own newcomers for a while, where 0.6.0 parked them. In `test_long_neighbours.py` the longest wait from a first ask to admission fell from 7.8 s to 6.2 s.
-- A turn costs a hub's worker about 2% more calls than before. One test of a starved hub stood at 1.96 s of its 2 s, and had to be given 14% more CPU.
+- A turn costs a hub's worker about 2% more calls than before. One test of a starved hub stood at 1.96 s of its 2 s, and is now [expected to fail](bugs/starved-servers-in-a-metro.md).

@@ -10,7 +10,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
-| [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | open | the full CI |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
@@ -52,6 +51,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | impossible | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
 | [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |
+| [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | no longer seen | the full CI |
 | [`switch-model` stopped for a server that it was told to pass over](switch-model-ignored-without.md) | fixed | a tester of the operator's tools |
 | [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |

@@ -129,4 +129,6 @@ These were tried for the tester's finds, and dropped:
 - Holding the lag to four fifths in a fleet with one cell too. `slow-verifier` then seated 96, for no rider's benefit.
 - Timing a newcomer's wait by its seat. A phone that hears nothing asks again, which started the clock anew.
 
-Time ran out before anything more was tried for what is left, and no test shows it.
+Time ran out before anything more was tried for what is left.
+
+Since 0.7.0 a newcomer who cannot soon start is refused, where she used to wait in silence. So `test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over` in `tests/sim/test_long_neighbours.py` is expected to fail. Her longest wait fell from 7.8 s to 6.2 s.

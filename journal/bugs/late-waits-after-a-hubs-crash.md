@@ -84,7 +84,7 @@ Time ran out before any fix. Removing the rule would let riders be late after tw
 
 ## The tests
 
-`test_two_hubs_beside_slow_stations_seat_no_more_riders_than_they_can_soon_admit` in `tests/sim/test_open_hubs.py` is expected to fail. Its newcomers wait for 19.5 s, neither admitted nor refused. They wait for 18.8 s without the rule too, so it shows neither that rule's part nor the dark cells after the crash.
+`test_two_hubs_beside_slow_stations_seat_no_more_riders_than_they_can_soon_admit` in `tests/sim/test_open_hubs.py` passes since [newcomers are answered at once](../the-door.md). Before, they waited for 19.5 s, neither admitted nor refused.
 
 `test_a_hubs_cells_have_different_standbys_and_go_to_the_heirs_that_can_carry_them` and `test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_full_cells` in `tests/sim/test_hub.py`.
 

@@ -1,6 +1,6 @@
 # One verifier takes too little of two recoveries
 
-State: open
+State: no longer seen
 
 Found by: the full CI
 
@@ -22,4 +22,4 @@ It was not traced, and time ran out before any fix was tried. I had guessed 0418
 
 ## The test
 
-`test_the_verifiers_that_share_two_recoveries_finish_together` in `tests/sim/test_neighbours.py` keeps its limit, and is expected to fail.
+`test_the_verifiers_that_share_two_recoveries_finish_together` in `tests/sim/test_neighbours.py` keeps its limit, and passes since [the pool's redesign](../room-for-one-loss.md). Nothing was aimed at it, so its cause may still be there.

@@ -1,5 +1,6 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
+import pytest
 from simulated import epochs, events, fleet
 
 from draftcell.engine.lending import guard
@@ -41,6 +42,11 @@ def after_a_failover_to_a_busy_heir():
 
 def test_an_heir_admits_its_own_riders_after_a_failover():
     assert {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "admit", 35)} >= set(range(110, 116))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-cell-shuts-its-heir.md")
+def test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over():
+    assert not {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "refuse", 30)} & set(range(110, 116))
 
 
 def test_an_heir_admits_each_of_its_own_riders_soon_once_the_failover_is_over():

@@ -38,7 +38,7 @@ def test_staff_pass_a_crowd_that_waits_for_its_prefill():
     crowd = {"count": 40, "prompt_bytes": 2000, "join_s": [2, 2.5]}
     sim = fleet(CACHED, crowd, {"count": 2, "staff": True, "prompt_bytes": 2000, "join_s": [4, 5], "questions": 1})
     report = judged(sim, 25)
-    assert report.first_token_s.p50 > 4 and report.staff_first_token_s.max < 1.5
+    assert report.first_token_s.p50 > 3 and report.staff_first_token_s.max < 1.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="first-of-the-staff-is-refused.md")

@@ -25,8 +25,10 @@ def test_the_old_station_keeps_turns_for_the_riders_that_it_still_checks(cache):
     newcomers = LONG | {"cell": 0, "count": 50, "join_s": [8, 9]}
     sim = fleet(SLOW | cache, TRAIN, FULL, newcomers, servers=4)
     sim.run_for(8)
+    guests = sim.primary(1).node.cells[1].service.scheduler.placement.away
     sim.conclude()
-    assert len({row["phone"] for row in events(sim, "admit", 8)}) < 15
+    assert guests > 20
+    assert len({row["phone"] for row in events(sim, "admit", 8)}) + guests <= 44
 
 
 @pytest.mark.parametrize("cache", [{}, CACHE], ids=["no cache", "cache"])

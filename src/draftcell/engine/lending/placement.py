@@ -22,7 +22,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
 from draftcell.engine.seating.seat import Turn
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, hosting, turn_s
+from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, hosting, slots, turn_s
 from draftcell.pool.line import LINE_S
 from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
@@ -208,10 +208,16 @@ class Placement:
 
     def shortest_line(self, engine: int, now: float) -> Backlog:
         """Of the verifiers on which a new session of that engine may start."""
-        lines = [helper.stock.line for helper in self.takers(engine)]
+        takers, lines = self.takers(engine), []
         if engine == self.prefill.engine:
-            lines.append(self.home_line(now))
+            takers, lines = list(filter(self._relieves, takers)), [self.home_line(now)]
+        lines += [helper.stock.line for helper in takers]
         return min(lines, key=lambda line: line.wait_s, default=Backlog())
+
+    def _relieves(self, helper: Helper) -> bool:
+        """Whether a shorter line is a reason to start there. Among verifiers that are all full it is only chance, and
+        a guest needs more copies than she would at home."""
+        return helper.stock.sessions + helper.sessions < slots(helper.stock.speed) or self.quicker(helper)
 
     def destination(self, text: CachedText, engine: int, now: float, but: Container[Helper] = ()) -> Helper | None:
         """Where a new session should start. None stands for home, or for nowhere if it is of another engine."""
@@ -228,7 +234,7 @@ class Placement:
         if best is None:
             return None
         here_s, there_s = _crowding_s(self.home_line(now)), _crowding_s(best.stock.line)
-        if here_s > there_s + LINE_S / 4:
+        if here_s > there_s + LINE_S / 4 and self._relieves(best):
             return best
         pace = self.prefill.pace
         long = text.entry.tokens > pace.tokens(hosting(self.slowest_host, pace.speed)[1] / 2)

@@ -16,6 +16,7 @@ from draftcell.settings import ControlSettings
 
 CLOSE_ENOUGH = 1.05  # between a crowd that is served and one that is not
 NEVER_TOKENS_S = 0.001
+FLOOR_ABOVE = 1.1  # times the rate, which also counts the wait for each first token. A floor does not.
 
 
 @dataclass(frozen=True)
@@ -58,7 +59,8 @@ def most_riders(scenario: Scenario, kind: Kind, target: Target, most: int) -> Se
     rate, passing = target.rate, target.arrivals_s is not None
 
     def serve(riders: int) -> Served:
-        crowd, control = station(scenario, kind, riders, passing), ControlSettings(floor_tokens_s=rate)
+        crowd = station(scenario, kind, riders, passing)
+        control = ControlSettings(floor_tokens_s=FLOOR_ABOVE * rate)
         report = simulate_in_view(f"{riders} riders with {kind.name}", crowd, control)
         rates = report.goodput_tokens_s, report.median_tokens_s, report.slowest_5_percent_tokens_s
         first_s = report.first_token_s.p99
