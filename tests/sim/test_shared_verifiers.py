@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from sim.test_shedding import in_bursts
 from simulated import events, fleet
 
 from draftcell.cell.peers import Peers
@@ -91,3 +92,15 @@ def test_after_a_loss_the_room_that_was_kept_for_it_seats_riders():
     sim.run_for(12)
     assert not events(sim, "refuse", 6) and max(first_times_s(sim, "ack").values()) < 2.5
     sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="guests-get-only-what-is-left.md")
+def test_a_station_is_not_shut_out_by_the_riders_of_its_only_helper():
+    verifier = {"max_batch": 32, "fixed_ms": 25, "prefill_token_ms": 0.2, "cache_tokens": 400_000}
+    riders = {"cell": 0, "cells": 5, "count": 60, "join_s": [0, 40], "questions": 1}
+    riders |= {"prompt_bytes": [20, 1000], "reply_tokens": [100, 300]}
+    sim = fleet(verifier, riders, servers=5, lend=True, stations=[{"server": 4, "verifier": {"absent": True}}])
+    sim.run_for(10)
+    in_bursts(sim, [sim.machines[name] for name in ("s0", "s1", "s2")], 0.12, 0.02, for_s=12)
+    sim.run_to(40)
+    assert not events(sim, "refuse", 32)

@@ -73,6 +73,11 @@ class Cache:
         keys = self._verifier.cache_sequences
         return -(-count * self.whole // keys) if keys < NO_LIMIT else 0
 
+    def has_begun(self, key: bytes) -> bool:
+        """Whether the verifier holds any of that text."""
+        entry = self._entries.get(key)
+        return entry is not None and entry.held > 0
+
     def is_shared(self, key: bytes) -> bool:
         return (entry := self._entries.get(key)) is not None and entry.request is None
 

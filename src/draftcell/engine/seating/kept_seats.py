@@ -69,9 +69,10 @@ class KeptSeats:
         seat.lost_at, seat.share_serial = now, self._seats.table.serial + 1
         seat.inherited_reply = bool(session.tokens) and not session.finish
         seat.inherited_end, seat.guessed = bool(session.finish), True
-        # One with no tokens may have been refused after it was saved, so it takes no cache until its phone speaks.
-        if seat.inherited_reply and session.engine != NOBODY and self._usher.at_hand(session):
-            self._scheduler.expect(seat, session, now, new=False)
+        # One with no tokens may have been refused after it was saved, so it only keeps what is cached already.
+        wanted = not session.finish and (seat.inherited_reply or self._prefill.cache.has_begun(session.id))
+        if wanted and session.engine != NOBODY and self._usher.at_hand(session):
+            self._scheduler.expect(seat, session, now, new=not session.tokens)
             self._scheduler.placement.await_phone(seat.number, now)
 
     def keep_room(self, phone: str, resume: Resume, now: float) -> None:
