@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING
 
 from draftcell.engine.seating.answers import MAYBE_LATE, Answers
-from draftcell.engine.seating.desk import Desk
+from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.migration import Migration
 from draftcell.engine.seating.trail import Fate
 from draftcell.engine.seating.usher import Usher
@@ -21,20 +21,11 @@ OTHER_CELL = "another cell has asked for this session; resume it if the phone is
 EXPIRING = "the cell is about to drop its expired sessions"
 
 
-class Arrivals:
+class Arrivals(Clerk):
     """Settles which cell goes on with a reply. Its request then resumes like any other."""
 
     def __init__(self, desk: Desk, answers: Answers, usher: Usher, resuming: "Resuming") -> None:
-        self._desk = desk
-        self._send = desk.scheduler.outbox.send
-        self._scheduler = desk.scheduler
-        self._seats = desk.scheduler.seats
-        self._table = desk.scheduler.primary.table
-        self._doubt = desk.scheduler.primary.doubt
-        self._migrations = desk.migrations
-        self._contests = desk.contests
-        self._engines = desk.engines
-        self._board = desk.board
+        super().__init__(desk)
         self._answers = answers
         self._usher = usher
         self._resuming = resuming

@@ -8,7 +8,7 @@ from draftcell.engine.seating.answers import Answers
 from draftcell.engine.seating.arrivals import Arrivals
 from draftcell.engine.seating.composer import MissingTextError, UnknownNoticeError
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.desk import Desk
+from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.migration import Migration
 from draftcell.engine.seating.resuming import Resuming
 from draftcell.engine.seating.usher import Usher
@@ -28,24 +28,11 @@ OTHER_TOKENIZER = "the phone's tokenizer is not the one that this cell's model u
 NO_VERIFIER = "this server has no verifier, and no other is in reach"
 
 
-class Asking:
+class Asking(Clerk):
     """Owns the requests that are being vetted."""
 
     def __init__(self, desk: Desk, answers: Answers, usher: Usher, arrivals: Arrivals, resuming: Resuming) -> None:
-        self._desk = desk
-        self._send = desk.scheduler.outbox.send
-        self._scheduler = desk.scheduler
-        self._seats = desk.scheduler.seats
-        self._table = desk.scheduler.primary.table
-        self._doubt = desk.scheduler.primary.doubt
-        self._migrations = desk.migrations
-        self._requests = desk.requests
-        self._composer = desk.composer
-        self._guard = desk.guard
-        self._prefill = desk.scheduler.placement.prefill
-        self._engines = desk.engines
-        self._admission = desk.admission
-        self._board = desk.board
+        super().__init__(desk)
         self._births = desk.births
         self._answers = answers
         self._usher = usher

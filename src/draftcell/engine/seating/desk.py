@@ -46,3 +46,25 @@ class Desk:
     def ready(self) -> bool:
         """Whether its sessions may be used. Requests wait at several steps, so each use checks this anew."""
         return self.open and not self.scheduler.primary.ageing.closing
+
+
+class Clerk:
+    """One of those parts. It has short names for what they all use."""
+
+    def __init__(self, desk: Desk) -> None:
+        self._desk = desk
+        self._send = desk.scheduler.outbox.send
+        self._scheduler = desk.scheduler
+        self._seats = desk.scheduler.seats
+        self._table = desk.scheduler.primary.table
+        self._doubt = desk.scheduler.primary.doubt
+        self._prefill = desk.scheduler.placement.prefill
+        self._migrations = desk.migrations
+        self._requests = desk.requests
+        self._composer = desk.composer
+        self._contests = desk.contests
+        self._guard = desk.guard
+        self._room = desk.capacity
+        self._engines = desk.engines
+        self._admission = desk.admission
+        self._board = desk.board

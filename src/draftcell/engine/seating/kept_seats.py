@@ -1,6 +1,6 @@
 """The seats that a new primary keeps for the last one's phones, and those kept for replies that wait in doubt."""
 
-from draftcell.engine.seating.desk import Desk
+from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.usher import Usher
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.limits import MAX_ADMITTED, MAX_SEATS, PROMISED_RESUME_S, SEAT_KEPT_S
@@ -11,18 +11,11 @@ from draftcell.replication.timing import LIVE_S
 from draftcell.sessions.session import Session
 
 
-class KeptSeats:
+class KeptSeats(Clerk):
     """Owns the recent sessions that got no such seat."""
 
     def __init__(self, desk: Desk, usher: Usher) -> None:
-        self._scheduler = desk.scheduler
-        self._seats = desk.scheduler.seats
-        self._table = desk.scheduler.primary.table
-        self._doubt = desk.scheduler.primary.doubt
-        self._prefill = desk.scheduler.placement.prefill
-        self._room = desk.capacity
-        self._engines = desk.engines
-        self._admission = desk.admission
+        super().__init__(desk)
         self._usher = usher
         self._reserves = desk.scheduler.controller.reserves
         self._left_out: dict[str, bytes] = {}  # the recent sessions that it could inherit no seat for, by phone

@@ -7,7 +7,7 @@ from draftcell.engine.seating.admission import RETRY_RESUME_S, RETRY_S, doubted
 from draftcell.engine.seating.answers import MAYBE_LATE, NO_ENGINE, Answers
 from draftcell.engine.seating.arrivals import Arrivals
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.engine.seating.desk import Desk
+from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.kept_seats import KeptSeats
 from draftcell.engine.seating.migration import Migration
 from draftcell.engine.seating.usher import Usher
@@ -26,25 +26,13 @@ OTHER_TEXT = "the saved reply is not the one that this phone has, so it cannot g
 OTHER_MODEL = "this request was answered by a model with another tokenizer; ask with a new seed"
 
 
-class Resuming:
+class Resuming(Clerk):
     """The steps of such a request. One for a reply that is in another cell goes through `arrivals` first."""
 
     def __init__(self, desk: Desk, answers: Answers, usher: Usher, kept_seats: KeptSeats) -> None:
+        super().__init__(desk)
         self.arrivals = Arrivals(desk, answers, usher, self)
-        self._desk = desk
-        self._send = desk.scheduler.outbox.send
-        self._scheduler = desk.scheduler
-        self._seats = desk.scheduler.seats
-        self._table = desk.scheduler.primary.table
-        self._doubt = desk.scheduler.primary.doubt
         self._outsiders = desk.scheduler.primary.outsiders
-        self._migrations = desk.migrations
-        self._contests = desk.contests
-        self._requests = desk.requests
-        self._composer = desk.composer
-        self._room = desk.capacity
-        self._engines = desk.engines
-        self._admission = desk.admission
         self._answers = answers
         self._usher = usher
         self._kept_seats = kept_seats

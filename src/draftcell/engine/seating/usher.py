@@ -8,7 +8,7 @@ from draftcell.engine.seating.admission import NO_LINE, Refusal
 from draftcell.engine.seating.answers import Answers
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S
-from draftcell.engine.seating.desk import Desk
+from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
@@ -22,20 +22,11 @@ from draftcell.sessions.session import Session
 OTHER_LINK = "another link holds this phone's seat; ask again to take it"
 
 
-class Usher:
+class Usher(Clerk):
     """Every seat is given and freed here, whichever kind of request asks for it."""
 
     def __init__(self, desk: Desk, answers: Answers) -> None:
-        self._desk = desk
-        self._send = desk.scheduler.outbox.send
-        self._scheduler = desk.scheduler
-        self._seats = desk.scheduler.seats
-        self._table = desk.scheduler.primary.table
-        self._doubt = desk.scheduler.primary.doubt
-        self._contests = desk.contests
-        self._guard = desk.guard
-        self._engines = desk.engines
-        self._admission = desk.admission
+        super().__init__(desk)
         self._starts = desk.starts
         self._answers = answers
 
