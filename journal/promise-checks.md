@@ -11,6 +11,25 @@ The first two were fixed after it, and their scripts then passed. So was [a wait
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
 
+## The twenty-first check: the new admission
+
+A tester who had not written it had half an hour with the door, the pool and zones. That was the commit before newcomers were kept off full verifiers. No confirmed text was lost or changed.
+
+| On real processes | Result |
+| --- | --- |
+| Six surges, with kills, pauses and a one-way cut | 616,976 tokens; nothing broke |
+| The same, on cores that other jobs were filling | 661,775 tokens, all exact; 273 late waits |
+| Two edits of zones; zones wiped, paused and cut off | 1,033,258 tokens; nothing broke |
+| 2,596 leaves, repeats and moves, and 13 erasures, of sessions on helpers | 308,727 tokens, all exact; nothing came back |
+| A surge with retries | The cell recovers, and none of 287 riders is left unanswered |
+| Every verifier three times slower | The longest wait was 1.86 s on quiet cores, and 3.23 s on shared ones |
+| Every disk takes 300 ms to sync | 1.58 s |
+| Every verifier loses 65% of its CPU | **Broken** at [a station with no verifier](bugs/starved-servers-in-a-metro.md#a-station-with-no-verifier) |
+| Three verifiers of four are starved for 12 s | Held, but that station [refused most newcomers](bugs/guests-get-only-what-is-left.md) for 50 s |
+
+Of 112 fresh seeds of `chaos`, [one failed](bugs/paused-site-disk-stays-listed.md). Of 590 with zones, three never became whole, which is [mended](zones.md#stations-with-no-verifier).
+In one run, three cells took 56 s or more to return home from heirs with no verifier, where others took 12 to 15 s. That was not traced. Real models, TLS, hubs and `losses = 2` were not tried.
+
 ## The twentieth check
 
 It took about 25 minutes at 9d4eb4f2, and tried only the rules for saved text that had changed since 0.6.0. The later storms had its two fixes. Other work overloaded the machine, so it judged text and no times.

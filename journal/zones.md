@@ -45,7 +45,7 @@ A primary passes over servers that are short of CPU. If every server elsewhere w
 ## Stations with no verifier
 
 In the storm day, five districts of nine stations share five GPUs, each in a room of its own. Spreading over all ten zones would make the GPUs standbys of the last districts, and candidates of nearly all. A GPU's server would also be the best placed heir to each of those cells.
-So a home with no verifier takes only its like, if those span three zones. No GPU then holds a copy, with 5 GPUs or with 30. Its cost is that a cell has two candidates in some districts, so a recovery during a district's loss must wait.
+So a home with no verifier takes only its like, if those span three zones. They must also be enough for its standbys and a reserve: with only three, `chaos` found fleets that were never whole. No GPU then holds a copy, with 5 GPUs or with 30. Its cost is that a cell has two candidates in some districts, so a recovery during a district's loss must wait.
 Without `lend` the rule is off, since only a cell's candidates may then check its sessions.
 
 ## `status` and `restart`

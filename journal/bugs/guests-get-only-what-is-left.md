@@ -7,7 +7,7 @@ Found by: a tester of admission
 ## How it shows
 
 Five stations each have 1.5 new riders a second, and one has no verifier. Three of the four servers with verifiers lose most of their CPU for 12 s, and hand their cells to the fourth.
-Afterwards those four cells admit everybody. At the station with no verifier, 17 of 80 riders started within 3 s in the next 45 s, on real processes. After a minute all did. No promise is broken.
+Afterwards those four cells admit everybody. At the station with no verifier, 17 of 80 riders started within 3 s in the next 45 s, on real processes. After a minute all did. No promise is broken, but 0.6.0 started 24 of 24, since it did not count guests against their helper's own failover.
 
 ## What causes it
 

@@ -91,3 +91,9 @@ It does not cover a primary that is slowed beside sound standbys. They could not
 
 One case of `test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` is expected to fail too, since 0.7.0. Every server becomes 33 times slower. In 0.6.0's design its longest wait was 1.91 to 2.12 s over eight seeds, and the test's seed passed.
 A turn now costs about 2% more calls, and the waits are 1.93 to 2.24 s. With 14% more CPU, all eight pass.
+
+## A station with no verifier
+
+A tester of admission took 65% of the CPU from every verifier's server, in stops of 0.15 s. Their own riders waited under 1 s, but those of a station with no verifier waited 7.7 s and 10.6 s, on real processes. 0.6.0 gave 10.5 s. With stops of 0.1 s the wait was 0.46 s.
+A stalling server stops helping (`Node._may_help`), even if its guests have nowhere else to go. That was read, and not traced. It should say that it is late, and let their primary choose.
+`test_a_station_keeps_its_helpers_while_all_of_them_are_short_of_cpu` in `tests/sim/test_shared_verifiers.py` is expected to fail.

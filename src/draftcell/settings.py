@@ -428,14 +428,15 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def _ring_for_bare_homes(self) -> Ring:
-        """For homes with no verifier: only their like, if those span enough zones.
+        """For homes with no verifier: only their like, if those span enough zones, and are enough for a reserve too.
 
         The few servers that have a verifier are often in zones of their own, and would then stand by for every cell.
         Without lending they must, since only a cell's candidates may then see its prompts.
         """
         if self.has_zones and self.lend:
-            bare = Ring((name for name in self.ring if not self.has_verifier(name)), self.zone_of)
-            if len(bare.zones) >= ENOUGH_ZONES:
+            names = [name for name in self.ring if not self.has_verifier(name)]
+            bare = Ring(names, self.zone_of)
+            if len(bare.zones) >= ENOUGH_ZONES and len(names) >= self.standbys + 2:
                 return bare
         return self._whole_ring
 

@@ -31,3 +31,12 @@ def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
 
 def test_no_session_outlasts_its_retention_in_a_storm_of_changes_of_model():
     assert not run_seed(93000148, only="models").failures
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused-site-disk-stays-listed.md")
+def test_a_record_lists_no_site_disk_that_lacks_shown_tokens():
+    assert not run_seed(207000037, only="sited").failures
+
+
+def test_three_stations_with_no_verifier_find_three_standbys_each():
+    assert not run_seed(207100483, only="zones").failures

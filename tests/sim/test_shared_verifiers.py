@@ -7,6 +7,7 @@ from sim.test_shedding import in_bursts
 from simulated import events, fleet
 
 from draftcell.cell.peers import Peers
+from draftcell.lab.sim.world import LateError
 from draftcell.protocol.lending import Borrow, Lent
 
 # Three of these answer about twenty riders a second, and prefill is half of their work.
@@ -104,3 +105,13 @@ def test_a_station_is_not_shut_out_by_the_riders_of_its_only_helper():
     in_bursts(sim, [sim.machines[name] for name in ("s0", "s1", "s2")], 0.12, 0.02, for_s=12)
     sim.run_to(40)
     assert not events(sim, "refuse", 32)
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="starved-servers-in-a-metro.md")
+def test_a_station_keeps_its_helpers_while_all_of_them_are_short_of_cpu():
+    verifier = {"max_batch": 32, "fixed_ms": 25, "prefill_token_ms": 0.2, "cache_tokens": 400_000}
+    riders = {"cell": 4, "count": 5, "reply_tokens": 3000}
+    sim = fleet(verifier, riders, servers=5, lend=True, stations=[{"server": 4, "verifier": {"absent": True}}])
+    sim.run_for(5)
+    in_bursts(sim, [sim.machines[name] for name in ("s0", "s1", "s2", "s3")], 0.15, 0.08, for_s=12)
+    sim.conclude()
