@@ -469,7 +469,7 @@ Four commits are named here by the start of their titles:
 
 ### Weaker, and hiding a regression
 
-All four are in Bound, which changes 13 source files too. Its message does not mention the first two. The old forms of the last three have since come back as expected failures, each with its bug, and the changelog states the first.
+All four are in Bound, which changes 13 source files too. Its message does not mention the first two. The old forms of the last three have since come back as expected failures, each with its bug, and the changelog states the first. The heir's bound of 7 s then failed at 8.5 s, and was deleted, since it stood for no promise.
 
 | Test | Change, and the reason given | The old test on the new code |
 | --- | --- | --- |

@@ -69,5 +69,5 @@ These are simulated, and [the manual](../docs/performance.md) has real runs. "Sh
 
 ## What is left
 
-- An heir that is over its limits refuses its own newcomers for a while, where 0.6.0 parked them. In `test_long_neighbours.py` the longest wait from a first ask to admission fell from 7.8 s to 6.2 s.
+- An heir that is over its limits refuses its own newcomers for a while, where 0.6.0 parked them. In `test_long_neighbours.py` the longest wait from a first ask to admission is no shorter for it: 6.2 to 8.5 s, where it was 7.8 s.
 - A turn costs a hub's worker about 2% more calls than before. One test of a starved hub stood at 1.96 s of its 2 s, and is now [expected to fail](bugs/starved-servers-in-a-metro.md).

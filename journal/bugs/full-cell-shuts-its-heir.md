@@ -131,4 +131,4 @@ These were tried for the tester's finds, and dropped:
 
 Time ran out before anything more was tried for what is left.
 
-Since 0.7.0 a newcomer who cannot soon start is refused, where she used to wait in silence. So `test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over` in `tests/sim/test_long_neighbours.py` is expected to fail. Her longest wait fell from 7.8 s to 6.2 s.
+Since 0.7.0 a newcomer who cannot soon start is refused, where she used to wait in silence. So `test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over` in `tests/sim/test_long_neighbours.py` is expected to fail. Her longest wait was 7.8 s before, and has been 6.2 s and 8.5 s at two commits since.

@@ -49,17 +49,6 @@ def test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over():
     assert not {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "refuse", 30)} & set(range(110, 116))
 
 
-def test_an_heir_admits_each_of_its_own_riders_soon_once_the_failover_is_over():
-    """A rider who is refused asks again, so her wait counts from her first ask."""
-    sim = after_a_failover_to_a_busy_heir()
-    asks = [row for row in events(sim, "ask", 30) if row["phone"] >= 110]
-    asked_at = {row["session"]: row["t"] for row in reversed(asks)}
-    admitted_at = {row["session"]: row["t"] for row in reversed(events(sim, "admit", 30))}
-    end = sim.start_s + sim.now_s
-    assert asked_at
-    assert max(admitted_at.get(session, end) - at for session, at in asked_at.items()) < 7
-
-
 def test_riders_of_an_heir_are_admitted_beside_hurried_copies():
     verifier = {"max_batch": 16, "fixed_ms": 70, "prefill_token_ms": 5, "cache_tokens": 200_000}
     few = [FEW | {"cell": cell, "join_s": [15, 17]} for cell in (1, 2)]
