@@ -26,17 +26,18 @@ from draftcell.replication.session_log import SessionLog
 def before_each_step(act):
     def hooked(call):
         def run(*arguments, **keys):
-            if not acting:
-                acting.append(True)
-                try:
-                    act()
-                finally:
-                    acting.clear()
-            return call(*arguments, **keys)
+            with one_at_a_time:  # a write syncs in several threads, and a kill stops them all
+                if not acting:
+                    acting.append(True)
+                    try:
+                        act()
+                    finally:
+                        acting.clear()
+                return call(*arguments, **keys)
 
         return run
 
-    acting = []
+    acting, one_at_a_time = [], threading.RLock()
     with pytest.MonkeyPatch.context() as patch:
         for name in {"pwrite", "write", "ftruncate", "fsync", "fdatasync", "unlink", "replace"} & set(dir(os)):
             patch.setattr(os, name, hooked(getattr(os, name)))

@@ -11,7 +11,7 @@ def batch_event(
     verifier: Verifier, prefixes: Mapping[str, str], jobs: list[Job], verified: Verified
 ) -> dict[str, object] | None:
     """None for a trial batch, since its jobs are no session's. `prefixes` are texts by name."""
-    if jobs[0].session.startswith(PROBE):
+    if jobs and jobs[0].session.startswith(PROBE):
         return None
     event: dict[str, object] = {"sequences": len(jobs), "drafted": sum([len(job.draft) for job in jobs])}
     if not verifier.cache_tokens:
