@@ -2,6 +2,99 @@
 
 `draftcell breakdown` turns a run's folder into the tables below. They are made before choosing what to speed up, and again after each big change.
 
+## After the redesign, with five GPUs
+
+**This is a sixth of the storm day, and it missed its goal by far: 27.7% were on time, and 24 waits passed 2 s.** It is one run of `benchmarks/storm.py 5 4711` at 57791ea8, on one 32-core AMD EPYC virtual machine.
+Tests of real models were running on the same cores, and the run itself got 23 of them. The full day was not run.
+
+- **The machine binds, and the verifiers do not.** They are idle for a third of the time, while every main process waits for a core for half of it.
+- **A late process lowers its own admission.** The forecast of a loss counts the process's delays five times over, so the room for uncopied text shrinks. That is the likely reason why most refusals name the failover, and few the CPU. Refused riders then ask again, which costs more CPU.
+- **Stations with no verifier use 14.4 cores,** or 0.9 ms a token, where the run below had 1.6 ms. The bench's own processes use 7.6, and the verifiers' servers 1.4.
+- **The lost room is no problem.** Its replies went on within 2 s.
+
+So the next thing is still to give a station less to do, above all for a refusal and for each poll of its pool.
+
+50 servers with 5 verifiers took 29,562 requests in 160 s, and gave 16,006 tokens/s.
+27.7% were on time and 69.9% whole, and prompts were prefilled 1.19 times.
+These promises were broken: fair.
+The run had 32 cores. At p99 the phones ran 288 ms late, and the shapers 416 ms.
+
+### The limit
+
+|  | Prompt tokens | Reply tokens | The limit | It took |
+| --- | --- | --- | --- | --- |
+| All that was asked for | 14,773,716 | 3,530,566 | 104.45 s | 160.00 s, the run's length |
+| All that was answered | 10,783,626 | 2,437,938 | 74.67 s | 94.47 s of batches on each verifier |
+
+The limit is the time that all verifiers together would need if each prompt were prefilled once, each token took one turn with no draft, and every batch were full. It has the mean jitter, and no faults.
+
+### Requests
+
+| 24,704 requests | Typical | 90% | 99% | Slowest |
+| --- | --- | --- | --- | --- |
+| Ask to admission | 5.96 s | never | never | never |
+| **Ask to first token** | 6.24 s | never | never | never |
+| ... until a verifier begins it | 2.18 s | 23.55 s | 52.83 s | 59.36 s |
+| ... until its first token is made | 0.24 s | 0.47 s | 0.84 s | 55.77 s |
+| ... until that is saved and on the phone | 0.25 s | 0.54 s | 0.98 s | 2.73 s |
+| The limit of that | 0.05 s | 0.09 s | 0.15 s | 0.20 s |
+| **Ask to last token** (7,486 cut short) | 15.71 s | 50.58 s | 60.08 s | 60.94 s |
+| The limit of that | 0.60 s | 1.39 s | 2.64 s | 4.71 s |
+
+A request's limit is one round trip, its prompt on the whole uplink, and its batches alone on the quickest verifier, with no drafts. Phases start at the first attempt. A request that was cut short, by its phone leaving or the run ending, counts with the time that it had run.
+
+### Why the slowest were slowest
+
+|  | All, to the first token | Slowest 1% to the first token | Slowest 1% to the last |
+| --- | --- | --- | --- |
+| Prompt, in tokens | 412 | 401 | 433 |
+| Reply, in tokens | 87 | 88 | 117 |
+| Channel | 0.75 | 0.72 | 0.65 |
+| Were refused | 56% | 76% | 100% |
+| Met a fault, or the 5 s after it | 21% | 0% | 100% |
+| Mostly connecting, admission and the line for a verifier | 37% | 0% | 0% |
+| Mostly its prompt's time on the radio | 1% | 0% | 0% |
+| Mostly no answer at all | 2% | 24% | 0% |
+| Mostly prefill | 4% | 0% | 0% |
+| Mostly refusals | 56% | 76% | 98% |
+| Mostly saving and delivering the first token | 0% | 0% | 0% |
+| Mostly the reply's length, at the typical pace | 0% | 0% | 2% |
+
+The first three rows are medians. A prompt's time on the radio is worked out for a phone with no share, and the other causes are measured.
+
+### Verifiers
+
+| From | To | Verifiers up | Prefill | Decoding | Drafts | Fixed cost | Idle | Busiest | Idlest | Mean batch |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 s | 101 s | 5 | 38.9% | 15.3% | 0.0% | 13.2% | 32.5% | 68.7% | 66.5% | 179.1 |
+| 101 s | 141 s | 4 | 39.3% | 14.6% | 0.0% | 9.2% | 36.9% | 65.2% | 60.6% | 253.0 |
+| 141 s | 160 s | 5 | 38.7% | 8.6% | 0.0% | 6.7% | 45.9% | 57.4% | 52.0% | 207.5 |
+
+Each batch's measured time is divided in the proportions of the verifier's costs. Busiest and idlest are the parts of the time that single verifiers worked.
+
+|  | Half | 90% | All | The last |
+| --- | --- | --- | --- | --- |
+| **kill of s45 at 101 s:** 304 replies had their next token | 0.63 s | 1.25 s | 1.99 s |  |
+| ... other verifiers (4) had taken up its replies | 1.08 s | 1.68 s | 1.68 s | s48, which took 86 of 303 |
+| ... its verifiers (1) made tokens again, from the repair | 3.55 s | 3.55 s | 3.55 s | s45 |
+| Verifiers (5) ended their last batch, from the start | 160.00 s | 160.06 s | 160.06 s | s49 |
+
+### Processes
+
+| Processes | Computing | In the kernel | Waiting for a core | On disk | Idle | Cores used | The busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Servers with a verifier: front (5) | 0.4% | 0.1% | 2.3% | 0.0% | 97.2% | 0.02 | s45-front, 0% |
+| Servers with a verifier: main (5) | 26.9% | 3.0% | 53.1% | 0.0% | 17.0% | 1.36 | s49, 30% |
+| Servers with a verifier: writer (5) | 0.0% | 0.0% | 0.0% | 0.0% | 100.0% | 0.00 | s45-writer, 0% |
+| Servers with no verifier: front (45) | 2.9% | 1.7% | 21.1% | 0.1% | 74.3% | 1.86 | s18-front, 10% |
+| Servers with no verifier: main (45) | 23.0% | 2.2% | 53.2% | 0.1% | 21.5% | 10.96 | s18, 47% |
+| Servers with no verifier: writer (45) | 1.6% | 2.0% | 18.2% | 2.1% | 76.1% | 1.54 | s39-writer, 5% |
+| The bench: phones (16) | 18.5% | 3.8% | 71.2% | 0.0% | 6.5% | 3.30 | phones9, 23% |
+| The bench: relay (5) | 7.5% | 7.8% | 62.9% | 0.0% | 21.8% | 0.79 | relay2, 18% |
+| The bench: shaper (45) | 5.6% | 2.8% | 36.0% | 0.0% | 55.7% | 3.48 | shaper18, 33% |
+
+These are the kernel's counts for each process, summed over its threads, after the warm-up. Idle is what is left, so it is too low where threads overlap. Time in the kernel is mostly sending and receiving. Time on disk is sampled once a second. Cores used are over the whole run.
+
 ## Before the redesign of admission, on six cores
 
 **This is a sixtieth of the storm day's asks, on an engine with 0.6.0's admission and pool.** It has 5 GPUs, 10 stations and 19 asks a second, where the full day has 30, 270 and 1,150.
