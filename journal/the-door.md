@@ -62,6 +62,22 @@ These are simulated, and [the manual](../docs/performance.md) has real runs. "Sh
 
 **Most of `push-alert`'s gain is the bench's, and not the product's.** The shaper used to drop a leaving phone's last message. With only that mended, the old admission has 90.9% on time and 4,301 refusals.
 
+## On real processes
+
+Each figure is the range of three runs on 16 cores, made in turn with the old admission's. The old one has the mended shaper, so its gain is not counted. One old run of each `-lost` scenario is left out, since its shaper ran 1.5 s late at p99.
+The new runs of `line-overloaded` and `push-alert` are from before newcomers were kept off full verifiers, and the rest are of b862b497. Their phones ran 2 to 41 ms late at p99.
+
+| Scenario | On time: old | New | Goal | Whole: new; goal | Tokens/s: old; new; goal | Prefilled: old; new |
+| --- | --- | --- | --- | --- | --- | --- |
+| `line` | 61-76% | 91-92% | **97%** | 100%; 98% | 3,868-4,142; 4,402-4,405 | 1.54-1.69; 1.06 |
+| `line-overloaded` | 28-32% | 49-56% | **60%** | 86-87%; **95%** | 4,380-4,617; 5,409-5,487; **5,900** | 1.73-1.76; 1.13-1.30 |
+| `line-overloaded-lost` | 13-14%, and late | 46-48% | 45% | 80%; **92%** | 3,216-3,393; 5,066-5,129; **5,500** | 2.09-2.15; 1.26-1.29 |
+| `push-alert` | 81-86% | 88-90% | **90%** | 100%; 98% | 12,390; 12,390 | 1.61-1.62; 1.18-1.21 |
+| `push-alert-lost` | 18-24%, and late | 32-36%, **and [late](bugs/late-waits-after-a-hubs-crash.md#with-room-for-one-loss)** | **40%** | 89-97%; 92% | 7,149-8,386; 11,179-11,989; 11,500 | 3.87-4.75; 2.55-2.67 |
+
+Goals in bold were missed. At most 0.3% of riders were parked, where the old admission parked up to 31%. The old runs waited more for their host's CPUs, which may flatter the gain in `push-alert`.
+`rush-hour` is unchanged. `hub-lost` gave 45,675 to 48,283 on 32 cores, for a goal of 50,000. `twin-hubs` was only simulated, and shortened: 99.1% on time, and 24,060 tokens/s.
+
 ## What was considered and not built
 
 - **Holding saved tokens back,** to release one during a failover. It would pass the 2 s with no more capacity, but only by changing what the promise means.

@@ -7,6 +7,9 @@
 **This is a sixth of the storm day, and it missed its goal by far: 27.7% were on time, and 24 waits passed 2 s.** It is one run of `benchmarks/storm.py 5 4711` at 57791ea8, on one 32-core AMD EPYC virtual machine.
 Tests of real models were running on the same cores, and the run itself got 23 of them. The full day was not run.
 
+A second run, of seed 4712, had a machine to itself and was no better: 40.0% on time, 12,361 tokens/s, 1,411 waits over 2 s of up to 14 s, and 39 cells dark to new riders. Its phones ran 0.8 s late at p99, and it had not recovered when it ended.
+A shortened run in the simulator, which charges nothing for CPU, refuses nobody.
+
 - **The machine binds, and the verifiers do not.** They are idle for a third of the time, while every main process waits for a core for half of it.
 - **A late process lowers its own admission.** The forecast of a loss counts the process's delays five times over, so the room for uncopied text shrinks. That is the likely reason why most refusals name the failover, and few the CPU. Refused riders then ask again, which costs more CPU.
 - **Stations with no verifier use 14.4 cores,** or 0.9 ms a token, where the run below had 1.6 ms. The bench's own processes use 7.6, and the verifiers' servers 1.4.

@@ -90,3 +90,12 @@ Time ran out before any fix. Removing the rule would let riders be late after tw
 
 The second used to slow the hub as well, to 80 µs a call. It did not show this bug: the hub then seated only eight riders a cell, and an idle heir was 70% busy. It was late with one rider a cell too, so no admission could pass it.
 That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has a quick hub, and judges every promise. Its slowest case is expected to fail. That of 20 µs failed before this work, but now passes without the limit too.
+
+## With room for one loss
+
+These are real processes. In `hub-lost`, the longest waits of three runs were 5.33, 4.54 and 4.91 s, and no calm wait passed 1.75 s.
+
+`push-alert-lost` is worse. In three runs on 16 cores, 193 to 239 replies resumed late, after up to 6.2 s. The old admission had 18 and 112, of up to 5.5 s, but it seated far fewer and broke the 2 s over a thousand times.
+A shortened run in the simulator resumes within 2.8 s, and it charges nothing for CPU. So the heirs' CPU is my guess, and the forecast's margin is plainly too small for it. It was not traced, and no test has this case.
+
+In one of those runs, both checkers found one token that is in no batch of the history. No token was wrong or lost. A killed hub may not have written its last batch, but the run's folder was not kept, so that is not known.
