@@ -10,6 +10,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
+| [A request stalls in a change of model, at a station with no verifier](reply-stalls-in-a-change-of-model.md) | open | the full CI |
 | [A record lists a paused site disk that lacks shown tokens](paused-site-disk-stays-listed.md) | open | a tester of admission, in seed 207000037 of the fleet `sited` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | open | a tester of admission |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
