@@ -6,7 +6,9 @@ from itertools import accumulate
 
 from draftcell.ports import Clock
 
-PROBE_EVERY_S = 0.01
+PROBE_EVERY_S = (
+    0.097  # at 10 ms, the probes were 40% of a quiet shaper's work; odd, to keep in step with no other timer
+)
 SLOT_S = 0.0005  # of the clocks of phones and shapers; a finer one would wake them for every message
 
 
