@@ -292,13 +292,17 @@ class Uplink:
                 heapify(heap)
 
     def _arm(self) -> None:
-        when = self._arrivals[0][0] if self._arrivals else inf
-        if self._ends and self._ends[0][0] < when:
-            when = self._ends[0][0]
-        if self._fades and self._fades[0][0] < when:
-            when = self._fades[0][0]
+        when = self._ends[0][0] if self._ends else inf
         if self._without_share:
             when = min(when, self._next_mark(self._spare()))
+        if len(self._senders) == 1:
+            # Nothing can arrive before the only sender's packet does, so its end is replayed then.
+            (sender,) = self._senders.values()
+            when += min(pipe.delay_s for pipe in sender.pipes)
+        if self._arrivals and self._arrivals[0][0] < when:
+            when = self._arrivals[0][0]
+        if self._fades and self._fades[0][0] < when:
+            when = self._fades[0][0]
         if when < self._wake_at:
             if self._timer is not None:
                 self._timer.cancel()
