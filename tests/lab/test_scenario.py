@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from draftcell.errors import UserError
-from draftcell.lab.scenario.spec import PACKAGED, draw, draw_phones, fleet_for, load_scenario
+from draftcell.lab.scenario.spec import PACKAGED, Group, draw, draw_phones, fleet_for, load_scenario
 from draftcell.settings import ControlSettings
 from draftcell.tomlfile import write_toml
 
@@ -137,3 +137,18 @@ def test_random_faults_take_every_kind_in_turn_and_never_overlap(load):
     assert {fault.kind for fault in faults[:3]} == {fault.kind for fault in faults[3:6]} == {"kill", "pause", "wipe"}
     assert all(4.8 < after.at_s - before.at_s - before.for_s < 10.2 for before, after in pairwise(faults))
     assert 270 < faults[-1].at_s + faults[-1].for_s <= 295
+
+
+@pytest.mark.parametrize(
+    ("keys", "at_once"),
+    [
+        ({"join_s": (0, 100)}, 1000),
+        ({"join_s": (0, 100), "questions": 1}, 40),
+        ({"join_s": (0, 100), "questions": 2, "think_s": (0, 6)}, 200),
+        ({"join_s": ((0, 0), (50, 10), (100, 100)), "questions": 1}, 200),
+        ({"join_s": 5, "questions": 1}, 1000),
+    ],
+)
+def test_riders_who_ask_and_leave_count_only_while_they_are_there(keys, at_once):
+    group = Group(count=1000, draft_tokens_s=10, channel=1, round_trip_ms=20, **keys)
+    assert group.at_once == pytest.approx(at_once)

@@ -59,7 +59,7 @@ class _Run:
     async def play(self, load_processes: int) -> None:
         scenario, cluster = self._scenario, self._cluster
         write_toml(plan := cluster.folder / "scenario.toml", scenario)
-        phones = cluster.start_phones(plan, scenario.phone_counts.total(), self.start, load_processes)
+        phones = cluster.start_phones(plan, scenario.phones_at_once, self.start, load_processes)
         faults = Faults(scenario, cluster, self._clock, self.start, self._history, self._say)
         readback = Readback(cluster.fleet, cluster.admin, cluster.look, self._clock, self._history)
         async with asyncio.TaskGroup() as tasks:

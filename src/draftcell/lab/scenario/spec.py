@@ -5,6 +5,7 @@ import string
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import count, pairwise
+from math import ceil
 from pathlib import Path
 from typing import Annotated, Literal, cast
 
@@ -37,6 +38,7 @@ from draftcell.tomlfile import read_toml
 PACKAGED = Path(__file__).parents[1] / "scenarios"
 FIRST_PORT = 7400
 LONGEST_S = 1_000_000
+USUAL_REPLY_S = 4.0  # only sizes the load generator
 MOST_PHONES = 1_000_000
 MOST_SEED = 2**63 - 1
 MOST_PREFIX_BYTES = MAX_PROMPT_BYTES
@@ -196,6 +198,16 @@ class Group(Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         _check_spreads(self)
 
+    @property
+    def at_once(self) -> float:
+        """About how many are there together. Riders who ask a few questions and leave make way for later ones."""
+        if self.questions is None:
+            return self.count
+        stay_s = self.questions * (USUAL_REPLY_S + points(self.think_s)[-1][1])
+        spans = ((end - start, until_s - from_s) for (start, from_s), (end, until_s) in pairwise(points(self.join_s)))
+        busiest = max(percent / 100 * stay_s / max(span_s, stay_s / 100) for percent, span_s in spans)
+        return self.count * min(busiest, 1)
+
 
 class Fault(Table, frozen=True, kw_only=True):
     at_s: Seconds
@@ -324,6 +336,10 @@ class Scenario(Table, frozen=True, kw_only=True):
     @property
     def phone_counts(self) -> Counter[int]:
         return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
+
+    @property
+    def phones_at_once(self) -> int:
+        return ceil(sum(group.at_once for _, group in self.placed()))
 
     @property
     def recording(self) -> Recording | None:
