@@ -25,7 +25,7 @@ Later changes for riders' sake, chiefly [a shorter line](the-door.md), brought t
 Only the primary commits. Each leg names the running hash of the text that it follows, so the primary takes it only if that is its own text. A helper that runs on for a deposed primary wastes at most a second of slots.
 A sequence stops running on if it has a draft, if its reply ends, or if its grammar took time, so that its phone is charged for that.
 
-A first token is returned at once, and is not held for its leg.
+A first token is returned at once, and is not held for its leg. A leg also ends at 65 tokens, since [a primary refuses a longer verdict](bugs/reply-stalls-in-a-change-of-model.md).
 
 ## What it costs
 

@@ -10,7 +10,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
-| [A request stalls in a change of model, at a station with no verifier](reply-stalls-in-a-change-of-model.md) | open | the full CI |
 | [A record lists a paused site disk that lacks shown tokens](paused-site-disk-stays-listed.md) | open | a tester of admission, in seed 207000037 of the fleet `sited` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | open | a tester of admission |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
@@ -55,6 +54,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
 | [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | no longer seen | the full CI |
+| [A reply stalled on a very quick helper](reply-stalls-in-a-change-of-model.md) | fixed | the full CI |
 | [`switch-model` stopped for a server that it was told to pass over](switch-model-ignored-without.md) | fixed | a tester of the operator's tools |
 | [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
 | [A restart from another machine makes the next `apply` fail](restart-elsewhere-outdates-a-file.md) | fixed | a tester of the operator's tools |

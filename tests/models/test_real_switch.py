@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from real_fleet import real_fleet, until
 
 from draftcell.client import Client, DeniedError
-from draftcell.client.errors import UnavailableError
 from draftcell.protocol.phone import Decoding, Request
 from draftcell.settings import ModelSettings, OwnVerifier
 
@@ -18,8 +17,6 @@ pytestmark = [pytest.mark.models, pytest.mark.cluster]
 REQUEST = Request("Next train?", 0, 400, decoding=Decoding(ignore_eos=True))
 
 
-# Not strict, since it runs in real time and the stall may depend on where a drain finds the reply.
-@pytest.mark.xfail(strict=False, raises=UnavailableError, reason="reply-stalls-in-a-change-of-model.md")
 def test_an_app_that_connects_again_when_denied_gets_each_reply_whole_in_its_own_tokenizer(runner, tiny, tmp_path):
     new = Bench(runner, save_tiny_model(tmp_path / "new", seed=1, extra_word="▁other"))
     replies = {each.text.tokenizer: each.alone(REQUEST).tokens for each in (tiny, new)}

@@ -58,6 +58,15 @@ def test_a_helper_runs_a_reply_on_at_its_own_pace_with_few_messages(monkeypatch)
     sim.conclude()
 
 
+def test_a_helper_with_batches_of_a_millisecond_sends_no_leg_that_its_primary_would_refuse():
+    absent = [{"server": 0, "verifier": {"absent": True}}]
+    riders = ONCE | {"count": 1, "join_s": 1, "reply_tokens": 400}
+    sim = fleet(GPU | {"fixed_ms": 1}, riders, servers=3, lend=True, stations=absent)
+    sim.run_for(3)
+    assert sum(len(row["tokens"]) for row in events(sim, "ack")) == 400
+    sim.conclude()
+
+
 def test_in_a_surge_nobody_is_parked_most_who_start_are_on_time_and_the_rest_get_in_later():
     sim = line(4, 3, 45, [1, 9])
     sim.run_for(26)

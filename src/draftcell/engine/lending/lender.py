@@ -216,7 +216,7 @@ class Lender:
         for group in guests:
             group.take_verdicts(verdicts)
             self.sequences += len(group.in_batch)
-            if next_ends_at <= group.answer_by:
+            if next_ends_at <= group.answer_by and not group.leg_is_full:
                 self.runs.append(group)
                 continue
             lent = self._end_leg(group)

@@ -1,7 +1,8 @@
 """One loan on the verifier that checks it, and the answers that it gives.
 
 While batches have slots to spare, a loan *runs on* in one after another, with no word from its primary. Its tokens are
-sent together every 0.2 s, and each such stretch is a *leg*. See journal/runs-on-helpers.md.
+sent together every 0.2 s, or sooner if they fill a verdict. Each such stretch is a *leg*.
+See journal/runs-on-helpers.md.
 """
 
 from array import array
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import Job, Verdict
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.sessions.running_hash import hash_at
 from draftcell.sessions.session import TOKEN_TYPE
 
@@ -59,6 +61,11 @@ class Guests:
     answer_by: float = -inf  # the end of this leg
     leg: int = 0
     in_batch: list[Guest] = field(default_factory=list)
+
+    @property
+    def leg_is_full(self) -> bool:
+        """One more batch would give some sequence more tokens than a primary accepts in one verdict."""
+        return any(guest.job.position - guest.start >= MAX_DRAFT_TOKENS for guest in self.in_batch)
 
     def take_verdicts(self, verdicts: Iterator[Verdict]) -> None:
         for guest in self.in_batch:
