@@ -8,6 +8,8 @@ class UserError(Exception):
 class TokenError(Exception):
     """A credential is not good. The message says why, starts with "the token", and may be shown to its bearer."""
 
+    rider = ""  # the name in it, if its signature is good. Anybody can write a name into any other.
+
 
 class UncheckedError(TokenError):
     """The token may well be good: this machine's date is too early to be true, or it may lack the newest keys."""

@@ -105,6 +105,8 @@ class Node:
         self.editions = EditionLinks(self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
+        self.logbook = self._listener.logbook
+        self.logbook.server = name
         share = self._share = verifier if isinstance(verifier, SharedVerifier) else None
         cost = share.cost if share else VerifierCost(slots(verifier))
         prefill = share.prefill if share else Prefill(verifier, cost)
@@ -136,7 +138,7 @@ class Node:
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
         self.resources.fleet, self.resources.surviving = fleet, surviving(fleet)
-        self.resources.prefill.cache.retention_s = fleet.retention_s
+        self.resources.prefill.cache.retention_s = self.logbook.retention_s = fleet.retention_s
         self._place_engine(fleet)
         links = (link for cell in self.cells.values() for link in cell.links())
         self._listener.rename(fleet.prefixes, links)
@@ -342,6 +344,7 @@ class Node:
             if service := (cell := self.cells.get(number)) and cell.service:
                 service.session_manager.erasing(names, self._clock.time())
             self.copies.erased += len(copy.erase(names)) * bool(service)
+        self.logbook.erase(names)  # last, since stopping a reply closes its record
 
     def _tick(self) -> None:
         now = self._clock.time()

@@ -36,6 +36,7 @@ from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.seat import Seat
 from draftcell.engine.seating.seats import Seats
 from draftcell.engine.seating.session_manager import SessionManager
+from draftcell.logbook.scribe import Scribe
 from draftcell.models.base import Verifier
 from draftcell.models.names import takes_trees
 from draftcell.pool.forecast import STEPS, prefill_rate, slots
@@ -168,7 +169,10 @@ class Service:
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
         placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
-        outbox = Outbox(primary, clock, self._next_batch_at)
+        takeover = primary.won[1] if primary.epoch > 1 else ""
+        logbook = resources.listener.logbook
+        scribe = Scribe(logbook, context.cell, takeover, table.sessions, meter.turns, placement.host_name)
+        outbox = Outbox(primary, clock, self._next_batch_at, scribe)
         self.guard = Guard(context.cell, placement, self.helpers, resources.lender.texts.intake, self._surroundings)
         accounts = resources.listener.accounts
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
@@ -197,6 +201,7 @@ class Service:
     def close(self) -> None:
         self._resources.loop.schedulers.remove(self.scheduler)
         now = self._context.clock.time()
+        self.scheduler.scribe.close(self.scheduler.meter.sure, now)
         placement, handed = self.scheduler.placement, self.pooled and bool(self.handover.asked)
         hosted = placement.ready & ~placement.unadmitted & handed
         for seat, text in placement.texts.items() if self._resources.prefill.needed else ():

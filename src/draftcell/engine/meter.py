@@ -6,10 +6,13 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from math import inf
 
+import numpy as np
+
 from draftcell.control.base import Outcome
 from draftcell.engine.asks import Asks
 from draftcell.engine.limits import FULL, Limit
 from draftcell.engine.readers import TOKEN_S, Readers
+from draftcell.logbook.scribe import Turns
 from draftcell.ports import Clock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.protocol.phone import Finish
@@ -86,6 +89,9 @@ class CellMeter:
         self.served_at = array("d", [0.0]) * MAX_SEATS
         self.phones = [""] * MAX_SEATS
         self.length = array("d", [0.0]) * MAX_SEATS
+        self._earlier_s = np.zeros(MAX_SEATS)  # each reply's longest wait before the live view last looked
+        self._started_at = array("d", [0.0]) * MAX_SEATS
+        self._first_at: list[float | None] = [None] * MAX_SEATS  # of each reply's first ack here
         self._asked_at: list[float | None] = [None] * MAX_SEATS  # None for a session that began elsewhere or earlier
         self._began = [(0.0, 0)] * MAX_SEATS  # when each reply started or resumed here, and at which position
         self._doubtful: list[tuple[float, Times]] = []
@@ -99,6 +105,7 @@ class CellMeter:
         self.served_at[seat], self.length[seat], self._noted_s[seat] = now, 0.0, 0.0
         self._asked_at[seat] = None if position else now
         self._began[seat] = now, position
+        self._started_at[seat], self._first_at[seat], self._earlier_s[seat] = now, None, 0.0
         self.readers.started(seat, self.asks.started(self.phones[seat], now))
         if not position:
             self._shut.clear()
@@ -107,6 +114,14 @@ class CellMeter:
         """In tokens a second, of the replies that now have these lengths, by seat. The youngest would say little."""
         began = ((length, *self._began[seat]) for seat, length in lengths.items())
         return [(length - position) / (now - at) for length, at, position in began if now - at >= ANSWER_S]
+
+    def turns(self, seat: int) -> Turns:
+        return Turns(self._first_at[seat], self.served_at[seat], max(self._earlier_s.item(seat), self._noted_s[seat]))
+
+    @property
+    def sure(self) -> bool:
+        """The cell was this server's during every wait that has been timed."""
+        return not self._doubtful
 
     def stopped(self, seat: int, now: float) -> None:
         """A wait counts even if it ends with no ack, as when the phone resumes after a stall."""
@@ -145,7 +160,7 @@ class CellMeter:
 
     def acknowledged(self, committed_at: float, outcomes: list[Outcome]) -> float:
         """The batch is saved, and its acks have gone out. Returns how long the save held them."""
-        now, served_at, length, asked_at = self._clock.time(), self.served_at, self.length, self._asked_at
+        now, served_at, length, started_at = self._clock.time(), self.served_at, self.length, self._started_at
         noted_s, phones, waits, firsts = self._noted_s, self.phones, [], []
         due_at = self.readers.due_at
         tokens = drafts = drafted = 0
@@ -157,8 +172,10 @@ class CellMeter:
             if wait_s > noted_s[seat]:
                 noted_s[seat] = wait_s
                 self.worst_s[phones[seat]] = max(wait_s, self.worst_s.get(phones[seat], 0.0))
-            if since == asked_at[seat]:
-                firsts.append(max(wait_s, self.asks.answered(phones[seat], now)))
+            if since == started_at[seat]:
+                self._first_at[seat] = now
+                if self._asked_at[seat] is not None:
+                    firsts.append(max(wait_s, self.asks.answered(phones[seat], now)))
             if now <= due_at[seat]:
                 due_at[seat] += outcome.gained * TOKEN_S
             length[seat] += (checked - length[seat]) * LENGTH_FADE
@@ -189,6 +206,7 @@ class CellMeter:
         self.forget_worst()
 
     def forget_worst(self) -> None:
+        np.maximum(self._earlier_s, np.frombuffer(self._noted_s), out=self._earlier_s)
         self.worst_s, self.outage_s, self._noted_s = {}, {}, array("d", [0.0]) * MAX_SEATS
 
     def _time(self, waits: list[float], firsts: list[float], save_s: float) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.logbook.scribe import Scribe
 from draftcell.ports import Clock, Timer
 from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.peer import Piece
@@ -27,7 +28,8 @@ class Release:
 class Outbox:
     """Owns the pieces for the next write, and the messages and callbacks that are held until it is saved."""
 
-    def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float]) -> None:
+    def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float], scribe: Scribe) -> None:
+        self.scribe = scribe
         self._pieces: list[Piece] = []
         self._next = Release()
         self._held: deque[Release] = deque()
@@ -50,6 +52,7 @@ class Outbox:
 
     def send(self, connection: PhoneConnection, message: ToPhone) -> None:
         """For a message that shows nothing saved. It needs no write, but must not overtake those that wait for one."""
+        self.scribe.told(connection, message)
         for release in (self._next, *reversed(self._held)):
             if connection in release.links:
                 release.links.append(connection)
@@ -67,6 +70,7 @@ class Outbox:
 
     def post(self, connection: PhoneConnection, message: ToPhone) -> None:
         """Add a message that no batch is about to flush."""
+        self.scribe.told(connection, message)
         self.add_message(connection, message)
         self._flush_at(self._write_at(self._clock.time()) + GATHER_S)
 

@@ -58,6 +58,7 @@ class CellScheduler:
         self.placement = placement
         self.running = 0  # sessions
         self.meter = meter
+        self.scribe = outbox.scribe
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self.deadlines = Deadlines(self.controller, self._deadlines_bind)
         self._acks = Acks(outbox, self.controller.uploads)
@@ -88,6 +89,8 @@ class CellScheduler:
             self.deadlines.started(seat.number, excused_s, seat.staff and not session.tokens)
             self.controller.drafts[seat.number].session = session
             order = self.controller.start(seat.number, now, remaining, waited_s)
+        text = self.placement.texts.get(seat.number)
+        self.scribe.admitted(seat.number, text.prompt_tokens if text else 0, seat.cached, now)
         self._post_admission(connection, seat.ticket, session, seat.cached)
         self._acks.write(seat, order, now, stamp(now))
 
@@ -105,6 +108,7 @@ class CellScheduler:
 
     def go_on(self, seat: Seat, connection: PhoneConnection, session: Session, now: float) -> None:
         """Answer a resume of a running reply, and leave its turn alone. The turn's ack brings the next order."""
+        self.scribe.goes_on(connection, seat.number, seat.ticket)
         self.admit(connection, seat.ticket, session, seat.cached)
         self._acks.write(seat, NO_DRAFT, now, stamp(now))
 
@@ -128,6 +132,7 @@ class CellScheduler:
             )
 
     def stop(self, seat: Seat, now: float) -> None:
+        self.scribe.vacated(seat.number, now)
         self._end_turns(seat, now)
         seat.detach()
 
@@ -158,7 +163,8 @@ class CellScheduler:
         """Its tokens stay saved."""
         if seat.connection is not None:
             self._acks.write(seat, NO_DRAFT, now, stamp(now))
-            self.outbox.add_message(seat.connection, Error(seat.ticket, "bad_request", reason))
+            self.outbox.add_message(seat.connection, error := Error(seat.ticket, "bad_request", reason))
+            self.scribe.told(seat.connection, error)
         self.stop(seat, now)
         self.forget(seat, now)
 
@@ -312,6 +318,7 @@ class CellScheduler:
     def _finish(self, seat: Seat, session: Session, now: float) -> None:
         """The last ack may be lost, so the seat is kept until the phone leaves or has been silent too long."""
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
+        self.scribe.finished(seat.number)
         self._ending.append(self.meter.served_at[seat.number])
         self.outbox.when_saved(self._ending.popleft)
         self._end_turns(seat, now)

@@ -5,6 +5,7 @@ A phone's may also come from the operator's identity provider, whose keys are tr
 
 import hmac
 import ipaddress
+import json
 import math
 import socket
 import time
@@ -67,11 +68,13 @@ class Credentials:
     def grant(self, audience: Audience, credential: str) -> Grant:
         """Whose credential this is, and until when. Raises `TokenError` if it is not good."""
         grant = self._verify(audience, credential) if self._secrets else Grant(credential, math.inf)
-        if not 0 < len(grant.name) <= MAX_NAME_CHARS:
-            raise TokenError(f"the token's name must have from 1 to {MAX_NAME_CHARS} characters")
-        if grant.name != grant.name.encode(errors="replace").decode():  # JSON can spell what UTF-8 cannot
-            raise TokenError("the token's name has half of a character: cut names by code points, not UTF-16 units")
-        self.confirm(grant, revocable=audience != "peer")  # a phone may have a server's name
+        if objection := _name_objection(grant.name):
+            raise TokenError(objection)
+        try:
+            self.confirm(grant, revocable=audience != "peer")  # a phone may have a server's name
+        except TokenError as error:
+            error.rider = grant.name
+            raise
         return grant
 
     def confirm(self, grant: Grant, revocable: bool = True) -> None:
@@ -85,8 +88,8 @@ class Credentials:
 
     def _verify(self, audience: Audience, token: str) -> Grant:
         for signer, secret in self._secrets.items():
-            if (claims := _claims(token, secret, ["HS256"], audience)) is not None:
-                return _grant(claims, signer)
+            if (grant := _granted(token, signer, secret, ["HS256"], audience)) is not None:
+                return grant
         if audience == "phone" and (settings := self.riders.settings) is not None:
             return self._verify_rider(token, settings)
         raise TokenError(NOT_SIGNED)
@@ -96,8 +99,8 @@ class Credentials:
         if header.get("alg") not in ALGORITHMS:
             raise TokenError(NOT_SIGNED)
         for signer, key in self.riders.named(header.get("kid")):
-            if (claims := _claims(token, key, ALGORITHMS, settings.audience, settings.issuer)) is not None:
-                return _grant(claims, signer)
+            if (grant := _granted(token, signer, key, ALGORITHMS, settings.audience, settings.issuer)) is not None:
+                return grant
         raise self.riders.missed(sha256(token.encode()).digest())  # not by its kid, which a new key may reuse
 
     def subject(self, audience: Audience, credential: str) -> str | None:
@@ -134,6 +137,35 @@ def is_loopback(host: str) -> bool:
     except (OSError, UnicodeError) as error:
         raise UserError(f"cannot listen on {host}: {error}") from error
     return all(ipaddress.ip_address(address).is_loopback for address in addresses)
+
+
+def _name_objection(name: str) -> str:
+    if not 0 < len(name) <= MAX_NAME_CHARS:
+        return f"the token's name must have from 1 to {MAX_NAME_CHARS} characters"
+    if name != name.encode(errors="replace").decode():  # JSON can spell what UTF-8 cannot
+        return "the token's name has half of a character: cut names by code points, not UTF-16 units"
+    return ""
+
+
+def _granted(
+    token: str, signer: bytes, key: jwt.Key | jwt.PyJWK, algorithms: list[str], audience: str, issuer: str | None = None
+) -> Grant | None:
+    """None if another key signed it."""
+    try:
+        claims = _claims(token, key, algorithms, audience, issuer)
+        return None if claims is None else _grant(claims, signer)
+    except TokenError as error:
+        error.rider = _signed_name(token, key, algorithms)
+        raise
+
+
+def _signed_name(token: str, key: jwt.Key | jwt.PyJWK, algorithms: list[str]) -> str:
+    """The name in a token that this key has signed, whatever else is wrong with it. It is empty for any other."""
+    try:
+        name = json.loads(jwt.PyJWS().decode(token, key, algorithms))["sub"]
+    except (jwt.PyJWTError, ValueError, TypeError, KeyError, RecursionError):
+        return ""
+    return name if isinstance(name, str) and not _name_objection(name) else ""
 
 
 def _grant(claims: dict[str, Any], signer: bytes) -> Grant:

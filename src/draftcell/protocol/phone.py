@@ -378,6 +378,7 @@ class Refuse(Message, tag=19):
     ticket: int
     retry_ms: int
     reason: str
+    id: bytes = b""  # that its session would have, by which an operator finds its record
 
 
 class Error(Message, tag=20):

@@ -16,6 +16,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
+from draftcell.logbook.record import COVERS, Query
 from draftcell.net.callers import callers
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.gate import Gate
@@ -130,6 +131,19 @@ class Admin:
                 await asyncio.sleep(0)
         return response
 
+    async def requests(self, request: web.Request) -> web.StreamResponse:
+        try:
+            query = msgspec.convert(dict(request.query), Query, strict=False)
+        except msgspec.ValidationError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from None
+        logbook = self._node.logbook
+        headers = {"Content-Type": "application/jsonl", COVERS: f"{logbook.covers_s():.0f}"}
+        await (response := web.StreamResponse(headers=headers)).prepare(request)
+        for records in logbook.read(query):
+            await response.write(_encoder.encode_lines(records))
+            await asyncio.sleep(0)
+        return response
+
 
 @asynccontextmanager
 async def admin_port(app: web.Application, host: str, port: int, security: Security) -> AsyncIterator[None]:
@@ -178,6 +192,7 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
             web.get("/fleet", access.guard(admin.fleet, *READERS)),
             web.options("/fleet", _preflight),
             web.get(f"{CELL}/sessions", access.guard(admin.sessions, "admin"), allow_head=False),
+            web.get("/requests", access.guard(admin.requests, "admin"), allow_head=False),
             *(web.route(method, f"{CELL}/notice", posting) for method in ("GET", "PUT", "DELETE")),
             web.post(f"{CELL}/recover", admin.command(partial(_recover, node))),
             web.post("/drain", admin.command(lambda _: node.drain())),

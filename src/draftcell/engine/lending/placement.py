@@ -350,6 +350,12 @@ class Placement:
             return helper.name
         return me if lend or session in self.began else ""
 
+    def host_name(self, seat: int) -> str:
+        """Of the server whose verifier checks the seat's session. It is empty if none does."""
+        if (helper := self._helpers.numbered.get(self.host[seat])) is not None:
+            return helper.name
+        return self.me if self.host[seat] == HOME else ""
+
     def checkers(self, me: str) -> dict[bytes, str]:
         """For the next primary. `me` is empty if this server may not go on checking."""
         return {session: host for session in self.seats if (host := self.checker(session, me, lend=True))}

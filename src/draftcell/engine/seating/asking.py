@@ -54,7 +54,8 @@ class Asking(Clerk):
             self._send(connection, Error(ask.ticket, error.code, str(error)))
             return
         phone = connection.phone
-        known = phone in self._seats.by_phone or self._table.get(self._composer.session_id(phone, request))
+        self._scheduler.scribe.named(connection, name := self._composer.session_id(phone, request))
+        known = phone in self._seats.by_phone or self._table.get(name)
         engine = self._engines.choose(connection.tokenizer)
         if not known:
             refusal = self._admission.knock(phone, now) or self._usher.at_the_door(connection, engine, now)

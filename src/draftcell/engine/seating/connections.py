@@ -15,6 +15,7 @@ from draftcell.engine.seating.barrier import Barrier
 from draftcell.engine.seating.lobby import Lobby
 from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.errors import TokenError, UncheckedError
+from draftcell.logbook.book import Logbook
 from draftcell.models.base import Verifier
 from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
@@ -60,6 +61,7 @@ class PhoneListener:
         self.lobby = Lobby(clock)
         self.barrier = Barrier()
         self.denials = Denials()
+        self.logbook = Logbook(clock)
         self.accounts = Accounts()
         self.directory: Callable[[str, str], Found | str] = lambda station, rider: "this server is starting"
         self._tokens = tokens
@@ -81,6 +83,7 @@ class PhoneListener:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self.accounts.tick(now)
+        self.logbook.tick(now)
         while self._stale and self._offered_until < now:
             self._offered_until = max(self._offered_until, now - elapsed_s)
             self._offered_until += self._stale.popleft().offer(self.named) / OFFERED_BYTES_S
@@ -94,7 +97,7 @@ class PhoneListener:
         try:
             connection.grant = self._tokens.grant("phone", first.credential)
         except TokenError as error:
-            self.deny(connection, str(error), sure=not isinstance(error, UncheckedError))
+            self.deny(connection, str(error), not isinstance(error, UncheckedError), error.rider)
             return False
         return True
 
@@ -105,6 +108,8 @@ class PhoneListener:
             connection.close(answer if isinstance(answer, str) else "")
 
     def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
+        if self._find(hello.cell) is not None:  # or a stranger could name any number of cells
+            connection.cell = hello.cell
         if not self._identify(connection, hello):
             return
         if (host := self._find(hello.cell)) is None:
@@ -117,7 +122,7 @@ class PhoneListener:
     def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, tokenizer: int, relay: str) -> None:
         """The phone has said hello to that standby, which also keeps its named prefixes up to date."""
         if (host := self._find(cell)) is not None:
-            connection.grant, connection.tokenizer = grant, tokenizer
+            connection.grant, connection.tokenizer, connection.cell = grant, tokenizer, cell
             connection.relays, connection.relayed = True, relay
             self._let_in(connection, host, cell)
 
@@ -163,8 +168,9 @@ class PhoneListener:
             return False
         return True
 
-    def deny(self, connection: "PhoneConnection", reason: str, sure: bool = True) -> None:
-        """A phone gives up only on a close that is marked as a denial."""
+    def deny(self, connection: "PhoneConnection", reason: str, sure: bool = True, rider: str = "") -> None:
+        """A phone gives up only on a close that is marked as a denial. A token that was not granted names `rider`."""
+        self.logbook.denied(connection.grant.name or rider, connection.cell, reason)
         self.denials = Denials(self.denials.total + 1, self.denials.in_a_row + 1, self.clock.time(), reason)
         connection.close(f"{DENIED}{reason}" if sure else reason)
 
@@ -180,6 +186,7 @@ class PhoneConnection:
     grant: Grant = field(default_factory=lambda: Grant("", 0))
     account: Account = field(default_factory=Account)  # a stranger's, until it has said hello
     host: Host | None = None
+    cell: int | None = None  # that it has said hello to, even if it was denied
     prefixes: int | None = None  # the version of the named prefixes that the phone has, if it takes them
     tokenizer: int = 0  # the phone's, if it has named one
     quiet: bool = False  # nothing has been sent since the last round of heartbeats

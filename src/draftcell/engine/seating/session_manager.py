@@ -93,6 +93,7 @@ class SessionManager:
         elif isinstance(message, Ask | Resume):
             self._withdraw(connection)
             self._desk.contests.asked(connection)
+            self._scheduler.scribe.heard(connection, connection.phone, message, self._seats.served_s, now)
             if connection.grant.staff:
                 self.admission.note_staff(connection.phone, now)
             if isinstance(message, Ask) or not message.position:
@@ -105,6 +106,7 @@ class SessionManager:
         elif isinstance(message, Leave):
             self._withdraw(connection)
             self._scheduler.meter.asks.left(connection.phone, connection)
+            self._scheduler.scribe.gone(connection, "left", now)
             if seat is not None:
                 self._leave(seat, now)
 
@@ -123,6 +125,7 @@ class SessionManager:
         self._withdraw(connection)
         self._desk.contests.forget(connection)
         self._scheduler.meter.asks.left(connection.phone, connection)
+        self._scheduler.scribe.gone(connection, "disconnected", now)
         seat = self._seats.by_phone.get(connection.phone)
         if seat is not None and seat.connection is connection:
             seat.lost_at = now
@@ -258,6 +261,8 @@ class SessionManager:
         ready = self.ready and (self._engines.known or has_model)
         if not ready or now < connection.account.answer_at or connection.account.vetting:
             self._requests.defer(connection, message)
+            if not ready:
+                self._scheduler.scribe.not_serving(connection, now)
         elif wait_s := connection.account.request(len(encode(message)), now, vetted=isinstance(message, Ask)):
             self._answers.refuse(connection, message.ticket, (wait_s, TOO_OFTEN), now)
         elif asks and (engine := self._engines.replacing(message.wording, connection.tokenizer)):

@@ -111,6 +111,7 @@ class Usher(Clerk):
         waited_s = inf if seat.running and seat.session is session else self._waited_s(resume, session)
         start = self._starts.prepare(seat, session, waited_s, resume.position > 0, new, now)
         self.vacate(seat, now)
+        self._scheduler.scribe.seated(connection, seat.number, session, now)
         seat.staff = connection.grant.staff
         self._scheduler.expect(seat, session, now, new)
         self._scheduler.placement.claim(seat.number)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from typing import TYPE_CHECKING, cast
 
 import aiohttp
@@ -12,6 +12,7 @@ from aiohttp.client_proto import ResponseHandler
 from aiohttp.typedefs import Handler
 
 from draftcell.errors import UserError
+from draftcell.logbook.record import COVERS
 from draftcell.protocol.admin import Concern, Erased, ServerStatus
 from draftcell.server.admin import CELL, MOST_BODY_BYTES
 from draftcell.server.hub.crew import STARTING
@@ -103,15 +104,20 @@ class ParentAdmin:
             raise
 
     async def passed(self, request: web.Request) -> web.StreamResponse:
-        """An answer that its worker cuts short is cut short here too, so that it cannot pass for whole."""
         async with self._call(self._life_for(request), request, await request.read()) as theirs:
-            await (ours := web.StreamResponse(status=theirs.status, headers=_headers(theirs))).prepare(request)
-            try:
-                async for chunk in theirs.content.iter_any():
-                    await ours.write(chunk * (request.method != "HEAD"))
-            except aiohttp.ClientError:
-                raise ConnectionResetError from None
-            return ours
+            return await _streamed(request, [theirs], _headers(theirs))
+
+    async def requests(self, request: web.Request) -> web.StreamResponse:
+        """Each worker's records in turn. They cover only the time that every worker's do."""
+        async with AsyncExitStack() as calls:
+            answers = [await calls.enter_async_context(self._call(life, request, b"")) for life in self._answering()]
+            worst = max(answers, key=lambda answer: answer.status)
+            if worst.status != web.HTTPOk.status_code:
+                return await _streamed(request, [worst], _headers(worst))
+            covers_s = min(int(answer.headers[COVERS]) for answer in answers)
+            if len(answers) < len(self._crew.lives):
+                covers_s = 0
+            return await _streamed(request, answers, _headers(worst) | {COVERS: str(covers_s)})
 
     def _answering(self) -> list[Life]:
         if not (ready := self._crew.ready()):
@@ -185,6 +191,20 @@ class ParentAdmin:
         )
 
 
+async def _streamed(
+    request: web.Request, answers: list[aiohttp.ClientResponse], headers: dict[str, str]
+) -> web.StreamResponse:
+    """An answer that its worker cuts short is cut short here too, so that it cannot pass for whole."""
+    await (ours := web.StreamResponse(status=answers[0].status, headers=headers)).prepare(request)
+    try:
+        for theirs in answers:
+            async for chunk in theirs.content.iter_any():
+                await ours.write(chunk * (request.method != "HEAD"))
+    except aiohttp.ClientError:
+        raise ConnectionResetError from None
+    return ours
+
+
 def _worst(answers: dict[int, web.Response]) -> web.Response:
     return max(answers.values(), key=lambda answer: answer.status)
 
@@ -214,6 +234,7 @@ def parent_app(parent: "Parent") -> web.Application:
             web.get("/health", admin.health),
             web.get("/status", admin.status),
             web.get("/metrics", admin.metrics),
+            web.get("/requests", admin.requests, allow_head=False),
             web.get("/live", admin.through_one),
             *(web.post(path, admin.through_one) for path in ("/reload", "/settings", "/settings/check")),
             web.post("/restart", admin.restart),
