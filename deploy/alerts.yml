@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 14 days, or callers refuse it."
 
+      - alert: DraftcellModerationDown
+        expr: draftcell_concern{cause="moderation"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot have requests moderated. `draftcell status` says why."
+
       - alert: DraftcellCannotMove
         expr: draftcell_concern{cause="handover"} == 1
         for: 10m

@@ -23,6 +23,8 @@ def named_files(fleet: Fleet) -> tuple[set[str | None], set[str | None]]:
     common = {fleet.secret_file, *fleet.other_secret_files, fleet.records.password_file, *(each.ca for each in tls)}
     common |= {fleet.corpus, fleet.model.replies, fleet.pilot and fleet.pilot.model.replies, *fleet.publish.values()}
     common |= {fleet.riders.jwks, fleet.riders.ca} if fleet.riders else set()
+    if fleet.rules and fleet.rules.moderation:
+        common |= {fleet.rules.moderation.key_file, fleet.rules.moderation.ca}
     return common, {path for each in tls for path in (each.cert, each.key)}
 
 

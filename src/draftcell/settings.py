@@ -11,7 +11,13 @@ from msgspec.structs import asdict, replace
 
 from draftcell.errors import UserError
 from draftcell.heirs import deal
-from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_NAMED_BYTES, MAX_PROMPT_BYTES, MAX_STATION_CHARS
+from draftcell.protocol.limits import (
+    MAX_DRAFT_TOKENS,
+    MAX_NAMED_BYTES,
+    MAX_PROMPT_BYTES,
+    MAX_REPLY_TOKENS,
+    MAX_STATION_CHARS,
+)
 from draftcell.tomlfile import read_toml, write_toml
 from draftcell.zones import Ring, spread
 
@@ -163,6 +169,9 @@ class RecordSettings(Table, frozen=True, kw_only=True):
             raise ValueError("user and password_file: give both, or neither")
 
 
+SAFE_URL = re.compile(r"https://|http://(localhost|127\.0\.0\.1|\[::1\])(:[0-9]+)?/")  # nobody on the way can read it
+
+
 class RiderSettings(Table, frozen=True, kw_only=True):
     """The identity provider that may sign riders' tokens."""
 
@@ -172,12 +181,42 @@ class RiderSettings(Table, frozen=True, kw_only=True):
     ca: FileName | None = None  # for that URL; the system's authorities if left out
 
     def __post_init__(self) -> None:
-        if self.is_url and not re.match(r"https://|http://(localhost|127\.0\.0\.1|\[::1\])(:[0-9]+)?/", self.jwks):
+        if self.is_url and not SAFE_URL.match(self.jwks):
             raise ValueError("jwks: must be a file or an https:// URL, or anybody on the way could add a key")
 
     @property
     def is_url(self) -> bool:
         return "://" in self.jwks
+
+
+class ModerationSettings(Table, frozen=True, kw_only=True):
+    """A service that takes OpenAI's `POST /v1/moderations`."""
+
+    url: Annotated[str, Meta(pattern=r"^https?://[!-~]+\Z", description='a URL like "https://host/v1/moderations"')]
+    model: str | None = None  # left out, the service chooses
+    key_file: FileName | None = None  # of its API key
+    ca: FileName | None = None  # the system's authorities if left out
+    timeout_s: Annotated[float, Meta(gt=0, le=10)] = 2.0
+    when_down: Literal["refuse", "allow"] = "refuse"
+
+    def __post_init__(self) -> None:
+        if not SAFE_URL.match(self.url):
+            raise ValueError("url: must be an https:// URL, or anybody on the way could read riders' prompts")
+
+
+class RuleSettings(Table, frozen=True, kw_only=True):
+    """What the operator lets riders ask. A key that is left out sets no rule."""
+
+    system_prompt: Name | None = None  # one of `prefixes`, with which every request must begin
+    max_prompt_tokens: TokenLimit | None = None
+    max_reply_tokens: Annotated[int, Meta(ge=1, le=MAX_REPLY_TOKENS)] | None = None
+    requests_per_hour: TokenLimit | None = None  # this and the next are for each rider, in each cell
+    tokens_per_hour: TokenLimit | None = None
+    moderation: ModerationSettings | None = None
+
+    @property
+    def is_hourly(self) -> bool:
+        return self.requests_per_hour is not None or self.tokens_per_hour is not None
 
 
 class ServerSettings(Table, frozen=True, kw_only=True):
@@ -267,6 +306,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
     pilot: PilotSettings | None = None
     control: ControlSettings = ControlSettings()
     prefixes: dict[Name, str] = field(default_factory=dict)  # system prompts, by name
+    rules: RuleSettings | None = None
     publish: dict[Name, FileName] = field(default_factory=dict)  # files for phones, such as a drafter's, by name
     download_mbit_s: Annotated[float, Meta(ge=0.1, le=10_000)] = 100.0  # for all phones of a server together
     # Gains: 14% to 38% more tokens on recorded travel questions. Off since it needs your own model's replies. Set it
@@ -284,6 +324,7 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
             raise ValueError("control.as_published: it drops the deadlines, so it is only for the bench's stand-in")
         self._check_cells()
         self._check_prefixes()
+        self._check_rules()
 
     def _check_servers(self) -> None:
         if len({server.name for server in self.servers}) < len(self.servers):
@@ -323,6 +364,13 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
                 raise ValueError(f"prefixes.{name}: must have from 1 to {MAX_PROMPT_BYTES} bytes")
         if sum(len(text.encode()) + len(name) for name, text in self.prefixes.items()) > MAX_NAMED_BYTES:
             raise ValueError(f"prefixes: may have {MAX_NAMED_BYTES} bytes in all")
+
+    def _check_rules(self) -> None:
+        if self.rules is None:
+            return
+        name = self.rules.system_prompt
+        if name is not None and not self.prefixes.get(name, "").strip():
+            raise ValueError(f"rules.system_prompt: must name one of [prefixes] that has text, and {name} is not one")
 
     @cached_property
     def ring(self) -> list[str]:
@@ -496,8 +544,12 @@ def placed(fleet: Fleet, file: Path) -> Fleet:
     at, pilot = partial(_beside, file), fleet.pilot
     if (riders := fleet.riders) is not None:
         riders = replace(riders, jwks=riders.jwks if riders.is_url else at(riders.jwks), ca=at(riders.ca))
+    rules = fleet.rules
+    if rules is not None and (service := rules.moderation) is not None:
+        rules = replace(rules, moderation=replace(service, key_file=at(service.key_file), ca=at(service.ca)))
     return replace(
         placed_own(fleet, file),
+        rules=rules,
         riders=riders,
         publish={name: at(path) for name, path in fleet.publish.items()},
         model=replace(fleet.model, replies=at(fleet.model.replies)),

@@ -74,6 +74,7 @@ TROUBLES = [
     *[("FailoverAtRisk", f'draftcell_concern{{cause="{cause}"', "0x16 1x3") for cause in RISKS],
     ("InDoubt", 'draftcell_concern{cause="doubt"', "0x9 1x10"),
     ("CertificateEnding", 'draftcell_concern{cause="certificate"', "0x19 1"),
+    ("ModerationDown", 'draftcell_concern{cause="moderation"', "0x17 1x2"),
     ("CannotMove", 'draftcell_concern{cause="handover"', "0x5 1x14"),
     ("FewFilesLeft", "process_open_fds", "60000x20"),
     ("FewFilesLeft", "draftcell_front_process_open_fds", "60000x20"),

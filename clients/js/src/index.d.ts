@@ -127,6 +127,8 @@ export class Phone {
   ask(request: Ask, options?: { isNew?: boolean }): Reply;
   /** The operator's system prompts, by name. */
   prefixes(): Promise<Record<string, string>>;
+  /** The system prompt with which the operator has each chat begin, or "", and any cap on `maxTokens`. */
+  rules(): Promise<{ systemPrompt: string; maxReplyTokens: number | null }>;
   /** The station's notice and tools. By default, only a phone that drafts is sent the text. */
   notice(options?: { text?: boolean }): Promise<Notice>;
   move(to: Cell): void;

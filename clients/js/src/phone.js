@@ -116,6 +116,15 @@ export class Phone {
     return this.#await(() => this.#takePrefixes() && { ...this.#quoter.prefixes.texts });
   }
 
+  /** Those of the operator's rules that an app must know to write a request. They come with the prefixes. */
+  rules() {
+    return this.#await(() => {
+      if (!this.#takePrefixes()) return null;
+      const { texts, system_prompt: name, max_reply_tokens: cap } = this.#quoter.prefixes;
+      return { systemPrompt: name ? texts[name] : "", maxReplyTokens: cap || null };
+    });
+  }
+
   /** The station's notice and tools. Only a phone that drafts is sent the text, unless the app wants to show it. */
   notice({ text = this.#drafts } = {}) {
     return this.#await(() => this.#quoter.noticeboard.current(this.#links, Boolean(text)));

@@ -122,7 +122,7 @@ const MESSAGES = [
   ],
   [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
   [20, "Error", { ticket: count, code: str, message: str }, { wording, servers: listOf(str) }],
-  [24, "Prefixes", { version: wide, texts }],
+  [24, "Prefixes", { version: wide, texts }, { system_prompt: str, max_reply_tokens: count }],
   [
     25,
     "Found",

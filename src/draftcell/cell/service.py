@@ -50,6 +50,8 @@ from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, TICK_S
+from draftcell.rules.moderation import Moderator
+from draftcell.rules.rulebook import Rulebook
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.uplink.shares import ShareTable
 
@@ -103,6 +105,7 @@ class Resources:
     pilot_servers: Sequence[str] = ()
     surviving: float = 1.0  # `capacity.surviving` of the fleet
     corpus: "Corpus | None" = None
+    moderator: Moderator | None = None
 
     def seats(self) -> int:
         return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
@@ -185,7 +188,10 @@ class Service:
         self._room = room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self._heirs_cpu, self._heirs_at = room.heirs, -inf
         self.engines = engines.Engines(table, placement, self.helpers, self._among_engines)
-        self.session_manager = SessionManager(self.scheduler, migrations, composer, self.guard, room, self.engines)
+        rules = Rulebook(resources, table, composer.openings.notices, clock)
+        self.session_manager = SessionManager(
+            self.scheduler, migrations, composer, self.guard, room, self.engines, rules
+        )
         self.session_manager.board.tell_helpers = self._foretell
         self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard, self._checkers)

@@ -15,12 +15,14 @@ from draftcell.cli.connection import Connection, Phones
 from draftcell.cli.main import INTERRUPTED
 from draftcell.cli.options import ReplyTokens, Temperature, within
 from draftcell.cli.screen import ReplyScreen, printable
-from draftcell.client import Client, ClientError, Finish, OtherModelError, Request, RequestError, chat_blocks
+from draftcell.client import Client, ClientError, Finish, OtherModelError, Request, RequestError, Rules, chat_blocks
 from draftcell.gateway.stations import Stations
 from draftcell.models.chats import escaped_reply
+from draftcell.models.notices import GAP
 from draftcell.models.text import ChatMessage, ReplyText, Text
 from draftcell.models.thinking import ThoughtReader, thinking_after
 from draftcell.protocol.requests import ENGINE_FAILED
+from draftcell.protocol.rules import FINAL_CODES, PROMPT_OVER_LIMIT
 from draftcell.protocol.wording import Wording
 
 HINT_AFTER_S = 2.0
@@ -74,6 +76,9 @@ def chat(
                 await stations.follow(other)
                 if turn.tokens:  # its first part is showing
                     raise
+            except RequestError as error:
+                if turn.tokens or error.code not in FINAL_CODES or not conversation.obey(await client.rules()):
+                    raise
 
     # The loop runs only during a reply, so that the prompt is a plain `input` with its editing and its Ctrl-C.
     with asyncio.Runner() as runner:
@@ -104,7 +109,8 @@ class Conversation:
     def __init__(self, text: Text, system: str | None, max_tokens: int) -> None:
         self.text = text
         self._max_tokens = max_tokens
-        self._opening = [ChatMessage("system", system)] if system else []
+        self._system = system
+        self._rules = Rules()
         self._turns: list[ChatMessage] = []
         self._context_tokens = math.inf  # until a reply has filled it
         self._wording: Wording | None = None
@@ -115,6 +121,11 @@ class Conversation:
             self._context_tokens = math.inf
         self.text, self._wording = text, wording
 
+    def obey(self, rules: Rules) -> bool:
+        """Write later turns under these rules. False if they are the ones that it had."""
+        before, self._rules = self._rules, rules
+        return rules != before
+
     async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str, int], Awaitable[Said]]) -> bool:
         """The oldest exchanges go until the prompt and its reply fit. False if even the question left too little room.
 
@@ -122,8 +133,12 @@ class Conversation:
         A turn that fails forgets nothing.
         """
         turns, reply, left = [*self._turns, ChatMessage("user", line)], "", self._max_tokens
+        if self._rules.max_reply_tokens is not None:
+            left = min(left, self._rules.max_reply_tokens)
+        system = GAP.join(filter(None, (self._rules.system_prompt, self._system)))
+        opening = [ChatMessage("system", system)] if system else []
         while True:
-            prefix, prompt = chat_blocks(self.text, self._opening + turns)
+            prefix, prompt = chat_blocks(self.text, opening + turns)
             prompt += reply and escaped_reply(self.text, reply)
             size, last = self.text.count("".join(prefix) + prompt), len(turns) == 1
             try:
@@ -134,7 +149,7 @@ class Conversation:
                         break
                     self._context_tokens = size + said.tokens
             except RequestError as error:
-                if error.code != "bad_request" or str(error).startswith(ENGINE_FAILED) or last:
+                if error.code not in ("bad_request", PROMPT_OVER_LIMIT) or str(error).startswith(ENGINE_FAILED) or last:
                     raise
             del turns[:2]
         self._turns = [*turns, ChatMessage("assistant", reply)]

@@ -1,6 +1,6 @@
 """What an app embeds: draft, send, resume."""
 
-from draftcell.client.api import Client, Reply, Update
+from draftcell.client.api import Client, Reply, Rules, Update
 from draftcell.client.errors import (
     ClientError,
     ContradictionError,
@@ -37,6 +37,7 @@ __all__ = [
     "Reply",
     "Request",
     "RequestError",
+    "Rules",
     "Station",
     "Tool",
     "ToolCall",

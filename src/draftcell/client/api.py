@@ -38,7 +38,7 @@ from draftcell.models.text import ReplyText, Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Request
+from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Prefixes, Request
 from draftcell.protocol.requests import choices_objection, choices_of
 from draftcell.protocol.wording import Wording
 
@@ -64,6 +64,17 @@ class Saved(NamedTuple):
 
     session: bytes
     cell: int  # that admitted it
+
+
+class Rules(Struct, frozen=True):
+    """Those of the operator's rules that an app must know to write a request."""
+
+    system_prompt: str = ""  # with which each chat's system message must begin, if there is one
+    max_reply_tokens: int | None = None
+
+    @classmethod
+    def among(cls, prefixes: Prefixes) -> Self:
+        return cls(prefixes.texts.get(prefixes.system_prompt, ""), prefixes.max_reply_tokens or None)
 
 
 class Reply(Listener):
@@ -306,6 +317,8 @@ class Client:
         storage = None if remember is False else FolderStorage(None if remember is True else Path(remember))
         self._phone = Phone(self._clock, network, drafter, servers, cell, token, text, storage)
         self._phone.told, self._phone.astray = self._told, self._astray
+        self._linked = asyncio.Event()
+        self._phone.linked = self._linked.set
         self._find_model = partial(find_model, credential=credential, tls=tls, patience_s=patience_s, network=network)
         self._locate = locate
         self._locating: asyncio.Task[None] | None = None
@@ -408,9 +421,24 @@ class Client:
             return last is not None and text.tokenizer != last.tokenizer
         return False
 
+    async def sign_in(self) -> None:
+        """Wait until the cell's primary has taken the token. An ask does that by itself, and then need not dial."""
+        async with self._patiently():
+            await self._link()
+
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""
         return dict((await self._find(self._phone.prefixes)).texts)
+
+    async def rules(self) -> Rules:
+        """As they are now. They come with the prefixes."""
+        return Rules.among(await self._find(self._phone.prefixes))
+
+    @property
+    def known_rules(self) -> Rules | None:
+        """As the primary last gave them, or None while the phone has no link to it."""
+        prefixes = self._phone.links.prefixes(self._phone.quoter.prefixes)
+        return None if prefixes is None else Rules.among(prefixes)
 
     async def notice(self, *, text: bool | None = None) -> Notice:
         """The station's notice and tools as they are now. It costs a round trip only if they have changed.
@@ -508,7 +536,10 @@ class Client:
             if phone.denial is not None and phone.denial_is_final:
                 raise DeniedError(phone.denial)
             phone.links.need(True)
-            await asyncio.sleep(LOOK_EVERY_S)
+            self._linked.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(LOOK_EVERY_S):
+                    await self._linked.wait()
 
     @asynccontextmanager
     async def _patiently(self) -> AsyncIterator[None]:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from draftcell.protocol.phone import OTHER_MODEL
+from draftcell.protocol.rules import code_in
 from draftcell.protocol.wording import Wording
 
 
@@ -36,11 +37,12 @@ class OtherTokenizerError(OtherModelError, DeniedError):
 
 
 class RefusedError(ClientError):
-    """The cell has no seat now."""
+    """The cell has no seat now, or one of the operator's rules bids the rider wait. `code` says which."""
 
     def __init__(self, reason: str, retry_s: float) -> None:
         super().__init__(f"{reason}; try again in {retry_s:.1f} s")
         self.retry_s = retry_s
+        self.code = code_in(reason) or "cell_full"
 
 
 class UnavailableError(ClientError):

@@ -91,6 +91,7 @@ class Phone:
         self.denial_is_final = False
         self.told: Callable[[Kept], object] = lambda kept: None
         self.astray: Callable[[], object] = lambda: None
+        self.linked: Callable[[], object] = lambda: None  # to a primary
         self.enquiries = 0
         self._clock = clock
         self._network = network
@@ -280,6 +281,7 @@ class Phone:
         self.quoter.prefixes = self.links.prefixes(self.quoter.prefixes) or self.quoter.prefixes
         if session := self.session:
             session.switched()
+        self.linked()
 
     def answered(self, message: Answer, by_primary: bool) -> None:
         session = self._latest

@@ -17,7 +17,16 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
-from draftcell.client import Client, ClientError, DeniedError, OtherModelError, Reply, RequestError, UnavailableError
+from draftcell.client import (
+    Client,
+    ClientError,
+    DeniedError,
+    OtherModelError,
+    Reply,
+    RequestError,
+    Rules,
+    UnavailableError,
+)
 from draftcell.client.phone import TOKEN_DENIED
 from draftcell.errors import UserError
 from draftcell.gateway import idempotency
@@ -45,6 +54,7 @@ from draftcell.net.callers import callers
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import ERASED_SINCE, Circle, Request
 from draftcell.protocol.requests import OVER_CACHE, TOO_LONG, choices_of
+from draftcell.protocol.rules import FINAL_CODES
 from draftcell.sessions.erasures import owner
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
@@ -76,6 +86,11 @@ class Asked(NamedTuple):
     conversation: Conversation
     model: Model  # that it is written for
     expected: Model  # of the cell, at that time
+    rules: Rules  # likewise
+
+
+class OtherRulesError(Exception):
+    """The request was written under other rules than its phone has heard of, and has not been admitted."""
 
 
 class Gateway:
@@ -113,6 +128,7 @@ class Gateway:
         self._memory = Memory()
         self._riders = riders(self._memory) if riders else None
         self._metrics = Metrics(pool, ROUTES)
+        self._rules = Rules()  # as a phone last heard them
         self._draining = False
         self._looking: asyncio.Task[None] | None = None
         self._under_way: set[asyncio.Future[None]] = set()
@@ -317,7 +333,8 @@ class Gateway:
 
     async def _complete(self, kind: Kind, http: web.Request) -> web.StreamResponse:
         async def answer(call: Call) -> web.StreamResponse:
-            return await self._for_the_cells_model(partial(self._answer, http, kind, await http.read(), call))
+            under_its_rules = partial(self._under_the_cells_rules, http, kind, await http.read(), call)
+            return await self._for_the_cells_model(under_its_rules)
 
         return await self._counted(http, http.path, answer)
 
@@ -363,6 +380,19 @@ class Gateway:
                 models = [stations.model]
         raise UnavailableError("the cell's model keeps changing")
 
+    async def _under_the_cells_rules(
+        self, http: web.Request, kind: Kind, data: bytes, call: Call, models: list[Model]
+    ) -> web.StreamResponse:
+        """An app need not know the operator's system prompt, or its cap on replies, since the gateway obeys them."""
+        for _ in range(WRITINGS):
+            with contextlib.suppress(OtherRulesError):
+                return await self._answer(http, kind, data, call, models)
+        raise UnavailableError("the operator's rules keep changing")
+
+    def _hear_rules(self, client: Client) -> Rules:
+        self._rules = client.known_rules or self._rules
+        return self._rules
+
     async def _answer(
         self, http: web.Request, kind: Kind, data: bytes, call: Call, models: list[Model]
     ) -> web.StreamResponse:
@@ -384,7 +414,7 @@ class Gateway:
     ) -> Asked | Callable[[], Awaitable[Shared | None]]:
         """It can take seconds, so it must not run on the loop. If it needs the cell, it says what to await first."""
         shape: Callable[[Source], Answer] = Completion
-        names, conversation = {}, self._conversation(http)
+        names, conversation, rules = {}, self._conversation(http), self._rules
         try:
             body = kind.parse(data)
             _, text, most, _ = model = self._named(body.model, models)
@@ -398,7 +428,7 @@ class Gateway:
                 history, conversation.stored = body.history(conversation), bool(body.store)
                 shape = partial(Response, echo_of(body), history, conversation)
                 body, names = body.chat(history), CHAT_NAMES
-            body.begin_with(shared or Shared())
+            body.begin_with(shared or Shared(), rules.system_prompt)
             key = idempotency.key_of(http, data) if RIDER in http else None
             if key is not None and body.draws_seed():
                 body.seed = idempotency.seed_of(key)
@@ -408,7 +438,7 @@ class Gateway:
             circle = partial(Circle, secret, user=user, mark=user and conversation.marks.get(user))
             choices = [
                 each._replace(request=replace(each.request, circle=circle(each.common_chars)))
-                for each in body.choices(text, self._limits(kind, model))
+                for each in body.choices(text, self._limits(kind, model).within(rules.max_reply_tokens))
             ]
             counts = [text.count(each.request.text) for each in choices]
             choices = [each._replace(request=one) for each in choices for one in choices_of(each.request, body.n)]
@@ -422,7 +452,7 @@ class Gateway:
             raise from_objection(f"{TOO_LONG} {max(counts)} tokens, and prompt and reply must fit in {most}")
         if key is not None:
             choices = idempotency.keyed(choices, key)
-        return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0])
+        return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0], rules)
 
     def _limits(self, kind: Kind, model: Model) -> Limits:
         if self._max_tokens is not None:
@@ -432,7 +462,9 @@ class Gateway:
         return Limits(TEXT_TOKENS if roomy else SHORT_TOKENS, MAX_REPLY_TOKENS)
 
     async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
-        body, (first, *others), prompt_tokens, shape, _, conversation, model, expected = asked
+        body, (first, *others), prompt_tokens, shape, _, conversation, model, expected, rules = asked
+        if self._hear_rules(client) != rules:
+            raise OtherRulesError
         if body.notice:
             await client.notice(text=True)  # so that this phone need not upload it
 
@@ -449,8 +481,11 @@ class Gateway:
         except OtherModelError:
             raise
         except RequestError as error:
+            if error.code in FINAL_CODES and self._hear_rules(client) != rules:
+                raise OtherRulesError from None
             raise from_client(error, body.grammar_field()).renamed(asked.names) from None
         call.replies.append(reply)
+        self._hear_rules(client)  # which may have had no link before
         try:
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")

@@ -100,6 +100,9 @@ class Limits(NamedTuple):
     text: int
     whole: int  # for JSON, a required call or thinking, which are of no use once they are cut
 
+    def within(self, cap: int | None) -> "Limits":
+        return self if cap is None else Limits(min(self.text, cap), min(self.whole, cap))
+
 
 class Choice(NamedTuple):
     """One reply that a caller asks for."""
@@ -198,10 +201,12 @@ class Body(Common, kw_only=True):
     def _choices(self, text: Text, limits: Limits) -> list[Choice]:
         raise NotImplementedError
 
-    def _opening(self, shared: Shared) -> str:
+    def _opening(self, shared: Shared, compulsory: str) -> str:
         if self.prefix and self.prefix not in shared.prefixes:
             raise bad_field("prefix", "prefix must be one of the names that GET /v1/shared lists")
         named = shared.prefixes[self.prefix] if self.prefix else ""
+        if compulsory and named != compulsory:
+            named = GAP.join(filter(None, (compulsory, named)))
         return shared.notice.after(named) if self.notice else named
 
     def _stops(self) -> tuple[str, ...]:
@@ -243,10 +248,12 @@ class ChatBody(Body, kw_only=True):
     def tools(self) -> tuple[FunctionTool, ...]:
         return self.given_tools or ()
 
-    def begin_with(self, shared: Shared) -> None:
+    def begin_with(self, shared: Shared, compulsory: str = "") -> None:
         """The operator's texts go first, where riders share them. A notice brings its tools, if `tools` is absent."""
-        if opening := self._opening(shared):
+        if opening := self._opening(shared, compulsory):
             own = self.messages.pop(0).plain().content if self.messages[0].plain().role == "system" else ""
+            if compulsory:  # the app may have given it itself
+                own = own.strip().removeprefix(compulsory.strip()).lstrip()
             self.messages.insert(0, Message("system", GAP.join(filter(None, (opening, own)))))
         if self.notice and self.given_tools is None:
             functions = (Function(*astuple(tool)) for tool in shared.notice.tools)
@@ -306,8 +313,8 @@ class ChatBody(Body, kw_only=True):
 class CompletionBody(Body, kw_only=True):
     prompt: str | Annotated[list[str], Meta(min_length=1, max_length=MAX_CHOICES)]
 
-    def begin_with(self, shared: Shared) -> None:
-        self.prompt = [self._opening(shared) + prompt for prompt in self._prompts()]
+    def begin_with(self, shared: Shared, compulsory: str = "") -> None:
+        self.prompt = [self._opening(shared, compulsory) + prompt for prompt in self._prompts()]
 
     def _prompts(self) -> list[str]:
         return [self.prompt] if isinstance(self.prompt, str) else self.prompt

@@ -9,6 +9,7 @@ from aiohttp import hdrs, web
 
 from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
 from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
+from draftcell.protocol.rules import CANNOT_CHECK, FINAL_CODES, PROMPT_OVER_LIMIT, reason_with
 
 RETRY_AFTER_MS = "Retry-After-Ms"
 RETRY_UNAVAILABLE_S = 2.0
@@ -62,7 +63,12 @@ def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
 
 def from_client(error: ClientError, grammar_field: str = "grammar") -> ApiError:
     if isinstance(error, RefusedError):
-        return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "cell_full", str(error), error.retry_s)
+        status = HTTPStatus.SERVICE_UNAVAILABLE if error.code in CANNOT_CHECK else HTTPStatus.TOO_MANY_REQUESTS
+        return ApiError(status, error.code, str(error).removeprefix(reason_with(error.code, "")), error.retry_s)
+    if isinstance(error, RequestError) and error.code == PROMPT_OVER_LIMIT:
+        return ApiError(HTTPStatus.BAD_REQUEST, error.code, f"The prompt is too long: {error}")
+    if isinstance(error, RequestError) and error.code in FINAL_CODES:
+        return ApiError(HTTPStatus.BAD_REQUEST, error.code, str(error))
     if isinstance(error, UnavailableError):
         return ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "cell_unavailable", str(error), RETRY_UNAVAILABLE_S)
     if isinstance(error, RequestError) and error.code == "bad_request":

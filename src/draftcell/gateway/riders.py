@@ -7,7 +7,7 @@ provider's keys and the revoked names as they are now. A token's claims are beli
 import asyncio
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, closing, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from http import HTTPStatus
 
 from aiohttp import web
@@ -67,16 +67,15 @@ class Riders:
         self._trusted_until: dict[str, float] = {}  # by token: a date, as its own expiry is
         self._checking = asyncio.Semaphore(MOST_CHECKS)
         self._unchecked = 0
+        self._signing_in: set[Rider] = set()  # a move takes their phones along too
 
     @asynccontextmanager
     async def signed_in(self, token: str) -> AsyncIterator[Rider]:
         """The token's rider, who is kept until the block ends. Raises an `ApiError` if the cell denies it."""
-        if not 0 < self._trusted_until.get(token, 0) - time.time() <= TRUSTED_S:
-            await self._check(token)
-        name = rider_of(token)
-        if (rider := self._riders.get(name)) is None:
-            self._make_room()
-            rider = self._riders[name] = Rider(name, token, self._make, self._wait_s)
+        trusted = 0 < self._trusted_until.get(token, 0) - time.time() <= TRUSTED_S
+        rider = self._riders.get(rider_of(token)) if trusted else None
+        if rider is None:
+            rider = await self._check(token)
         rider.token = token
         rider.requests += 1
         try:
@@ -86,7 +85,7 @@ class Riders:
             rider.seen_at = time.monotonic()
 
     def pools(self) -> list[Pool]:
-        return [rider.pool for rider in self._riders.values()]
+        return [rider.pool for rider in (*self._riders.values(), *self._signing_in)]
 
     async def keep_sweeping(self) -> None:
         """Let idle riders go. One with a stored response stays, since only her phone can hear that it was erased."""
@@ -98,23 +97,44 @@ class Riders:
                 if rider.client not in needed and time.monotonic() > rider.seen_at + IDLE_S:
                     self._drop(rider)
 
-    async def _check(self, token: str) -> None:
-        """On a link of its own, since a forged token may have the name of a rider who is here."""
+    async def _check(self, token: str) -> Rider:
+        """On a new phone, since a forged token may have the name of a rider who is here.
+
+        If she is not here, that phone becomes hers, so her first request costs one handshake.
+        """
         try:
             check_credential(token)
         except ValueError:
             raise bad_key("send your phone token as the API key") from None
         if self._unchecked >= MOST_UNCHECKED:
             raise _busy("too many tokens are waiting to be checked")
+        with ExitStack() as unless_kept:
+            newcomer = await self._sign_in(token, unless_kept)
+            self._trust(token)
+            if newcomer.name not in self._riders:
+                self._make_room()
+                self._riders[newcomer.name] = newcomer
+                unless_kept.pop_all()
+            return self._riders[newcomer.name]
+
+    async def _sign_in(self, token: str, closing: ExitStack) -> Rider:
         self._unchecked += 1
         try:
             async with self._checking:
-                with closing(self._make(token)) as phone:
-                    await phone.forget_erased()  # which only the cell's primary answers
+                newcomer = Rider(rider_of(token), token, self._make, self._wait_s)
+                closing.callback(newcomer.pool.close)
+                self._signing_in.add(newcomer)
+                try:
+                    await newcomer.client.sign_in()
+                finally:
+                    self._signing_in.remove(newcomer)
+                return newcomer
         except DeniedError as denial:
             raise bad_key(str(denial)) from None
         finally:
             self._unchecked -= 1
+
+    def _trust(self, token: str) -> None:
         expires = claims_of(token).get("exp")
         until = time.time() + TRUSTED_S
         self._trusted_until[token] = min(until, expires) if isinstance(expires, int | float) else until

@@ -2,6 +2,7 @@
 
 import codecs
 import copy
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
@@ -33,7 +34,10 @@ class ChatMessage(Struct, frozen=True):
 
 
 # Of a `Text`.
-OPTIONAL = ("encode", "encode_replies", "end_tokens", "takes_grammars", "unchecked_prompt", "published", "template_sum")
+OPTIONAL = (
+    "encode", "encode_replies", "end_tokens", "takes_grammars", "unchecked_prompt", "published", "template_sum",
+    "find_controls", "switched_prompts",
+)  # fmt: skip
 TRAITS = "thinks", "takes_grammars"  # false unless it says otherwise
 
 
@@ -43,7 +47,8 @@ class Text(Protocol):
     Some have more, which callers do without if it is missing: `encode`, `encode_replies` and `end_tokens` for guesses,
     a quicker `unchecked_prompt`, `published` for phones in other languages, and `template_sum` for a `Wording`.
     `thinks` says that the model may begin a reply with `<think>`, and `with_thinking` sets its template's switch.
-    `takes_grammars` says that every engine with this text obeys them.
+    `takes_grammars` says that every engine with this text obeys them. The operator's rules use `find_controls`, and
+    `switched_prompts`, which writes a chat at each setting of that switch.
     """
 
     tokenizer: int  # the vocabulary's fingerprint, as in a phone's hello
@@ -65,6 +70,16 @@ class Text(Protocol):
 
 def template_sum(text: Text | None) -> int:
     return getattr(text, "template_sum", 0)
+
+
+def find_controls(text: Text, prompt: str) -> list[tuple[int, int, int]]:
+    """The id, start and end of each control token in a prompt. Unless the text can tell, any spelling counts as one."""
+    if hasattr(text, "find_controls"):
+        return list(text.find_controls(prompt))
+    if not text.controls:
+        return []
+    spellings = "|".join(map(re.escape, sorted(text.controls, key=len, reverse=True)))
+    return [(text.controls[found[0]], *found.span()) for found in re.finditer(spellings, prompt)]
 
 
 def traits(text: Text) -> list[str]:

@@ -17,7 +17,8 @@ Role = Literal["primary", "standby", "reserve", "catching up", "spare"]
 OUTAGES = ("verifier", "disk", "waiting", "cut_off")
 RISKS = (
     "texts", "doubt", "denials", "stalls", "records", "secrets", "settings", "unreached", "peer", "site", "standbys",
-    "engine", "shaper", "room", "spare_links", "round_trip", "disk_space", "damage", "certificate", "full", "handover",
+    "engine", "shaper", "room", "spare_links", "round_trip", "disk_space", "damage", "certificate", "moderation",
+    "full", "handover",
 )  # fmt: skip
 CAUSES = OUTAGES + RISKS
 

@@ -385,7 +385,7 @@ class Error(Message, tag=20):
     """The request can never succeed."""
 
     ticket: int
-    code: str  # "bad_request", "unknown_session", "position_not_saved", "text_differs" or "replaced"
+    code: str  # "bad_request", "unknown_session", "position_not_saved", "text_differs", "replaced", or a rule's
     message: str
 
 
@@ -401,6 +401,9 @@ class Prefixes(Message, tag=24):
 
     version: int
     texts: dict[str, str]
+    # The operator's rules that a phone must know to write a request. The version covers them.
+    system_prompt: str = ""  # the name of the text with which it must begin
+    max_reply_tokens: Count = 0  # 0 for no cap
 
 
 class Posted(Message, tag=27):

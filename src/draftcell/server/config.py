@@ -10,6 +10,7 @@ from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.server.corpus import glance
 from draftcell.server.front.downloads import check_file
 from draftcell.server.front.wire import Options
+from draftcell.server.moderator import credentials_of
 from draftcell.server.outgoing import Outgoing
 from draftcell.server.provider import Provider
 from draftcell.settings import Fleet, ServerSettings, check_addresses
@@ -58,6 +59,8 @@ def check_config(launch: Launch, fleet: Fleet) -> ServerSettings:
         glance(fleet.corpus)
     for path in () if server.disk_only else fleet.publish.values():
         check_file(Path(path))
+    if fleet.rules and fleet.rules.moderation and not server.disk_only:
+        credentials_of(fleet.rules.moderation)
     check_addresses(fleet)
     host, security = launch.listen or server.host, Security(fleet)
     security.credentials.check_listening(host)

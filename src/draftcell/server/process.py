@@ -44,6 +44,7 @@ from draftcell.server.front.port import PhonePort, attach
 from draftcell.server.host import HostChecks
 from draftcell.server.keeper import Keeper, Obey
 from draftcell.server.keeping_up import KeepingUp
+from draftcell.server.moderator import HttpModerator
 from draftcell.server.peer_access import PeerAccess
 from draftcell.server.reload import Publisher, Reloader
 from draftcell.server.signals import Signals
@@ -205,7 +206,9 @@ def start_node(
     dates = DateCheck(node, security.credentials, keeping_up.dated)
     stack.callback(asyncio.create_task(dates.run()).cancel)
     checks = HostChecks(security, store, config.server.host, disk)
-    node.host_concerns = lambda: (*checks(), *dates.concerns())
+    moderator = node.resources.moderator = HttpModerator(launch.name, lambda: node.resources.fleet)
+    stack.push_async_callback(moderator.close)
+    node.host_concerns = lambda: (*checks(), *dates.concerns(), *moderator.concerns())
 
     def bound(lineage: Lineage) -> None:
         node.belong_to(lineage.fleet, lineage.generation, store.site)

@@ -101,6 +101,10 @@ class Client {
     return this.#phone.prefixes();
   }
 
+  rules() {
+    return this.#phone.rules();
+  }
+
   notice(options) {
     return this.#phone.notice(options);
   }

@@ -66,7 +66,7 @@ export interface ChatReply extends Progress, AsyncIterable<string> {
   whole(): Promise<AssistantMessage>;
 }
 
-export interface Client extends Pick<Phone, "primary" | "trouble" | "prefixes" | "notice" | "close"> {
+export interface Client extends Pick<Phone, "primary" | "trouble" | "prefixes" | "rules" | "notice" | "close"> {
   readonly station: string;
   readonly model: string;
   /** For a later `connect`. */

@@ -14,6 +14,7 @@ from draftcell.engine.seating.resuming import Resuming
 from draftcell.engine.seating.usher import Usher
 from draftcell.engine.seating.vetting import Vetting, unfit
 from draftcell.models.base import UNVETTED
+from draftcell.protocol.engines import Engine
 from draftcell.protocol.peer import Departure, Fetched, Head
 from draftcell.protocol.phone import (
     Ask,
@@ -23,6 +24,7 @@ from draftcell.protocol.phone import (
     Resume,
 )
 from draftcell.replication.catch_up import Adopted
+from draftcell.rules.rulebook import WAITING
 
 OTHER_TOKENIZER = "the phone's tokenizer is not the one that this cell's model uses; find the station again"
 NO_VERIFIER = "this server has no verifier, and no other is in reach"
@@ -34,6 +36,7 @@ class Asking(Clerk):
     def __init__(self, desk: Desk, answers: Answers, usher: Usher, arrivals: Arrivals, resuming: Resuming) -> None:
         super().__init__(desk)
         self._births = desk.births
+        self._rules = desk.rules
         self._answers = answers
         self._usher = usher
         self._arrivals = arrivals
@@ -142,6 +145,8 @@ class Asking(Clerk):
         if reason := reason or self._prefill.too_long(name, request, now):
             self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
+        if self._rules.in_force and self._against_the_rules(connection, ask, request, engine, now):
+            return
         if self._usher.contested(connection, ask.ticket, None, now):
             return
         if self._usher.overdrawn(connection, ask.ticket, name, request, now):
@@ -163,4 +168,17 @@ class Asking(Clerk):
             session.start_over()
         session.engine = engine.identity
         self._births.note(session, ask)
+        self._rules.opened(session, now)
         self._usher.seat(connection, resume, session, now, new=True)
+
+    def _against_the_rules(
+        self, connection: PhoneConnection, ask: Ask, request: Request, engine: Engine, now: float
+    ) -> bool:
+        """True if the operator's rules keep it from opening a session. It has then been told, or put aside."""
+        put_aside = partial(self._vetting.put_aside, connection, ask, request)
+        breach = self._rules.breach(connection.phone, request, engine, put_aside, now)
+        if breach is not None and breach is not WAITING:
+            self._scheduler.meter.refused(breach.code)
+            self._scheduler.meter.asks.left(connection.phone, connection)  # she is not waiting for the cell
+            self._send(connection, breach.answer(ask.ticket, self._scheduler.scribe.id_of(connection)))
+        return breach is not None

@@ -11,6 +11,7 @@ from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.starts import Starts
+from draftcell.rules.rulebook import Rulebook
 
 
 class Desk:
@@ -24,6 +25,7 @@ class Desk:
         guard: Guard,
         capacity: Capacity,
         engines: Engines,
+        rules: Rulebook,
     ) -> None:
         self.open = False  # the primary has been confirmed
         self.closing = False  # it must soon hand over, so new sessions are refused
@@ -34,6 +36,7 @@ class Desk:
         self.guard = guard
         self.capacity = capacity
         self.engines = engines
+        self.rules = rules
         self.starts = Starts(scheduler, guard, capacity)
         self.board = Board(scheduler, composer.openings, migrations.cell)
         composer.find_notice, composer.renew_notice = self.board.find, self.board.renew

@@ -39,6 +39,7 @@ class Openings:
         self._chat = self._frame(())
         self._known: deque[tuple[set[str], Frame]] = deque(maxlen=VERSIONS_KEPT)
         self.versions: deque[tuple[str, str]] = deque(maxlen=VERSIONS_KEPT)  # each with what fills in its mark
+        self.notices: deque[Notice] = deque(maxlen=VERSIONS_KEPT)
         self._spellings: set[str] = set()
         self._frames = {BARE, self._chat}
         self._leads: dict[str, Frame] = {}
@@ -46,6 +47,7 @@ class Openings:
 
     def add(self, notice: Notice) -> None:
         self._known.append(({notice.spelled, self.escaped(notice)} - {""}, self._frame(notice.tools)))
+        self.notices.append(notice)
         self.versions.append((notice.version, self.escaped(notice)))
         self._spellings = {spelling for spellings, _ in self._known for spelling in spellings}
         self._frames = {BARE, self._chat, *(frame for _, frame in self._known)}

@@ -34,6 +34,7 @@ from draftcell.protocol.phone import (
     encode,
 )
 from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
+from draftcell.rules.rulebook import Rulebook
 
 ERASED = "an operator has erased this phone's sessions"
 SPARED = "this session began after an erasure, and has been kept; resume it"
@@ -50,8 +51,9 @@ class SessionManager:
         guard: Guard,
         room: Capacity,
         engines: Engines,
+        rules: Rulebook,
     ) -> None:
-        desk = self._desk = Desk(scheduler, migrations, composer, guard, room, engines)
+        desk = self._desk = Desk(scheduler, migrations, composer, guard, room, engines, rules)
         self.open = False  # the primary has been confirmed, and is taking requests
         self.inherited = False  # the last primary's phones have been given their seats
         self.starts, self.board, self.admission, self.migrations = desk.starts, desk.board, desk.admission, migrations
@@ -193,6 +195,7 @@ class SessionManager:
         placement = self._scheduler.placement
         self.admission.review(now)
         self._long_requests.review(now)
+        self._desk.rules.review(now)
         for seat in self.starts.stuck(now):
             cached = placement.cached(seat.number)
             placement.texts[seat.number].entry.awaited = cached  # for her next try

@@ -1,7 +1,8 @@
 """New requests while the verifier looks them over, which it may do off the loop."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.pending import Requests
@@ -40,6 +41,11 @@ class Vetting:
             done(reason, 0.0)
         else:
             self._verifier.vet(request.laid_out(), done, answering.context_tokens)
+
+    def put_aside(self, connection: PhoneConnection, ask: Ask, request: Request) -> Callable[[], None]:
+        """A request that has passed waits for another's word. What this returns finishes it again."""
+        self._requests.vet(connection, ask)
+        return partial(self._finished.append, (connection, ask, request, "", 0.0))
 
     def finished(self, now: float) -> Iterator[tuple[PhoneConnection, Ask, Request, str]]:
         """Each with the objection to it, if any."""

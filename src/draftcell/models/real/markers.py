@@ -92,6 +92,9 @@ class Markers:
     def count(self, prompt: str) -> Counter[int]:
         return Counter(number for number, _, _ in self._find(prompt))
 
+    def controls_in(self, prompt: str) -> list[tuple[int, int, int]]:
+        return [found for found in self._find(prompt) if found[0] in self._controls]
+
     def encode(self, prompt: str, places: Sequence[int] = ()) -> tuple[list[int], list[int]]:
         """The tokens, and how many of them end before each of the places in the prompt.
 

@@ -14,6 +14,7 @@ from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from transformers.convert_slow_tokenizer import bytes_to_unicode
 
 from draftcell.errors import UserError
+from draftcell.models.chats import rendered
 from draftcell.models.published import TEXT_FILE, TOKENIZER_FILE, ChatRules, text_file
 from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.markers import BYTE_PIECE, Markers
@@ -110,6 +111,14 @@ class RealText:
             switched._switches = dict.fromkeys(THINKING_SWITCHES, on)
             self._switched[on] = switched
         return self._switched[on]
+
+    def switched_prompts(self, messages: Sequence[ChatMessage], tools: Sequence[Tool]) -> list[str]:
+        texts = self, self.with_thinking(True), self.with_thinking(False)
+        return [rendered(text, messages, tools) for text in texts]
+
+    def find_controls(self, prompt: str) -> list[tuple[int, int, int]]:
+        """As `encode` would find them, in any spelling that the tokenizer takes, and not where they are escaped."""
+        return self._markers.controls_in(prompt)
 
     def count(self, prompt: str) -> int:
         return len(self.encode(prompt))
