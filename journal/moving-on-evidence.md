@@ -54,6 +54,14 @@ In the simulator, six flaps bring the cell home once.
 - **Doubling the wait for a return up to ten minutes.** A home that was paused five times then stayed a standby for over half a minute after it was well. The limit of 20 s leaves a slower flap one failover for each.
 - **Counting the syncs in the stalled write,** and pricing those at the standby. With syncs of 150 to 450 ms, chance alone moved the cell.
 
+## Riders who come and go are no crowd
+
+A tester saw three returns home take 56 s or more, each from an heir with no verifier. I expected the rest that follows a shortage of CPU, but no server had logged one.
+
+A cell waits to go home until no crowd has come for 3 s, and a crowd was any rise of 2% and one phone from the latest low. At a station with a dozen riders, two newcomers were one. An heir with no verifier suffered most, since its guests' waits never look short enough, and so it needs 2 quiet seconds more.
+
+A crowd is now a rise of more than twice the square root of the count, which chance seldom gives (`Crowds` in `homecoming.py`). With 1.5 new riders a second, three simulated returns took 15 s, 24 s and over 38 s before, and 8.1, 6.0 and 7.4 s after. Three more seeds took 6.0 to 10.4 s. The 2 s remain.
+
 ## What it costs
 
 - Trial batches run on idle standbys every 2 s while a primary's verifier is slow. They are no longer in a run's history, where the checker took them for a second verifier's work.

@@ -16,7 +16,7 @@ So if it had riders then, it stays starved for 60 s, and four times as long afte
 1. **A standby that is dropped keeps its stream.** It used to be caught up afresh, as was the sound one that later gave way to it. Meanwhile the cell had no reserve.
 2. **Probation.** One that has fallen behind takes no listed standby's place for 4 s, and up to 20 s after relapses. Each change of the list makes every phone dial.
 3. **A starved server is sent no writes.** Its primaries go on to their next candidates, as if it were dead, and feed it only to make up three followers. A cell's home, its site disk and [any server that its record names](bugs/starved-server-is-left-unfed.md) are always fed.
-4. **It lends nothing.** To the pool it is leaving, so its guests go as in a drain. Once five of its late steps exceed the reserve, it counts as lost.
+4. **It lends nothing.** To the pool it is leaving, so its guests go as in a drain. Once five of its late steps exceed the reserve, it counts as lost. Since 0.7.0 that holds only for [cells that can do without it](#when-a-cell-has-nowhere-else-to-go).
 5. **Then its cell goes,** since 0.6.0 [only if staying would be late](bugs/starved-servers-in-a-metro.md#the-district-on-one-machine), and by a planned move if there is time. The standby must have half its lag, have room, and not have just taken another cell. If the primary's own work is what holds it up, the standby must also have the CPU for four times its turns. A second cell waits 2 s.
 6. **While sessions rest, an idle verifier is looked at once a tick,** and not at every message. That took up to 48 ms of the 160 ms that a process had in each second, and now takes 4 to 11.
 
@@ -73,6 +73,31 @@ Those that were committed are in f048d4ad and the three commits before it.
 | Fewer, larger writes for a slow standby | Not built. Its time followed the sessions in a write more than the number of writes. |
 
 I had expected the catch-ups to be most of the cost. Ending them alone left waits of 5.85 s, and rule 3 makes more of them.
+
+## When a cell has nowhere else to go
+
+Rule 4 was written for cells with verifiers of their own, and the helper applied it by itself. At a station with no verifier it did harm in two ways. If all helpers stalled, each said that it could not help, and [riders waited for 10 s](bugs/starved-servers-in-a-metro.md#a-station-with-no-verifier).
+If most had been overloaded, they rested for a minute while the station [refused its newcomers](bugs/guests-get-only-what-is-left.md).
+
+Only a primary knows what else it has. So a helper now reports its `Strain`, and the primary decides (`engine/lending/strained.py`). Nothing changes for a cell whose own verifier has the helper's engine.
+
+These are five real servers, of which one has no verifier, with 1.5 new riders a second at each. Each figure after the change is from one run on a busy machine. Those before it are a tester's.
+
+| For 12 s | At the station with no verifier | Before | After |
+| --- | --- | --- | --- |
+| All four verifiers lose 65% of their CPU, in stops of 0.15 s | The longest wait | 10.6 s; 7.7 s | 0.95 s |
+| All four lose 86%, in stops of 0.12 s | The longest wait | | 2.12 s |
+| Three lose 86% | Newcomers who started within 3 s, from 15 to 35 s after it ended | 1 of 29; 10 of 38 | 24 of 24 |
+
+While all of its helpers stall, the station still refuses newcomers, who waited up to 11 s in those runs. A helper that stalls could promise them nothing, and their prompts would slow the replies that are running.
+
+I considered three other rules, and built none of them.
+
+- **A shorter rest for everyone.** The table above has a term of 3 s, which loaded servers again and again.
+- **No rest for the helpers of such a station.** Where few stations have verifiers, that is the same as no rest at all.
+- **Using resting helpers while the sound ones are crowded.** Relieving the sound ones would end the reason, and the guests would go to and fro. A count of helpers does not depend on where the guests are.
+
+The count has its price. Up to a third of a pool may rest although the others are full.
 
 ## A hub on two cores
 

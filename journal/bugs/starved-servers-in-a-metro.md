@@ -95,5 +95,5 @@ A turn now costs about 2% more calls, and the waits are 1.93 to 2.24 s. With 14%
 ## A station with no verifier
 
 A tester of admission took 65% of the CPU from every verifier's server, in stops of 0.15 s. Their own riders waited under 1 s, but those of a station with no verifier waited 7.7 s and 10.6 s, on real processes. 0.6.0 gave 10.5 s. With stops of 0.1 s the wait was 0.46 s.
-A stalling server stops helping (`Node._may_help`), even if its guests have nowhere else to go. That was read, and not traced. It should say that it is late, and let their primary choose.
-`test_a_station_keeps_its_helpers_while_all_of_them_are_short_of_cpu` in `tests/sim/test_shared_verifiers.py` is expected to fail.
+A stalling server said that it could not help, even if its guests had nowhere else to go. It now says how short it is, and [their primary chooses](../shedding.md#when-a-cell-has-nowhere-else-to-go). The longest wait in one more such run was 0.95 s.
+`test_a_station_keeps_its_helpers_while_all_of_them_are_short_of_cpu` in `tests/sim/test_shared_verifiers.py` failed without that.

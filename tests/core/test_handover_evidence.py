@@ -3,7 +3,7 @@
 import pytest
 
 from draftcell.cell.handover import evidence, rule
-from draftcell.cell.handover.homecoming import Homecoming, next_steady_s
+from draftcell.cell.handover.homecoming import Crowds, Homecoming, next_steady_s
 from draftcell.cell.handover.lag import Syncs
 from draftcell.cell.handover.rule import Load, Plight, should_move
 from draftcell.control.estimates.cost import VerifierCost
@@ -122,3 +122,21 @@ def test_only_a_takeover_that_undoes_a_return_counts(returned, takeover, steady_
     homecoming.led(at_home=True, now=5.0)
     homecoming.succeeded(takeover, now=7.0)
     assert homecoming.steady_s == steady_s
+
+
+@pytest.mark.parametrize(
+    ("counts", "came_at"),
+    [
+        ([12, 10, 14, 9, 13, 15], 0),
+        ([1000, 970, 1020, 990], 0),
+        ([0, 1, 4], 2),
+        ([100, 160, 220, 280, 280], 3),
+        ([100, 5, 5, 90, 95], 3),
+    ],
+    ids=["a quiet station", "a busy one", "the first few", "a rush", "the end of a blackout"],
+)
+def test_a_crowd_is_more_phones_than_come_by_chance(counts, came_at):
+    crowds = Crowds(now=0)
+    for now, phones in enumerate(counts):
+        crowds.note(phones, now)
+    assert crowds.came_at == came_at

@@ -7,7 +7,6 @@ from sim.test_shedding import in_bursts
 from simulated import events, fleet
 
 from draftcell.cell.peers import Peers
-from draftcell.lab.sim.world import LateError
 from draftcell.protocol.lending import Borrow, Lent
 
 # Three of these answer about twenty riders a second, and prefill is half of their work.
@@ -104,7 +103,6 @@ def test_after_a_loss_the_room_that_was_kept_for_it_seats_riders():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="guests-get-only-what-is-left.md")
 def test_a_station_is_not_shut_out_by_the_riders_of_its_only_helper():
     verifier = {"max_batch": 32, "fixed_ms": 25, "prefill_token_ms": 0.2, "cache_tokens": 400_000}
     riders = {"cell": 0, "cells": 5, "count": 60, "join_s": [0, 40], "questions": 1}
@@ -116,7 +114,16 @@ def test_a_station_is_not_shut_out_by_the_riders_of_its_only_helper():
     assert not events(sim, "refuse", 32)
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="starved-servers-in-a-metro.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="guests-get-only-what-is-left.md")
+def test_in_an_overload_a_station_starts_as_many_riders_as_those_that_have_verifiers():
+    riders = ONCE | {"cell": 0, "cells": 4, "count": 100, "join_s": [1, 9]}
+    sim = fleet(GPU, riders, servers=4, lend=True, stations=[{"server": 3, "verifier": {"absent": True}}])
+    sim.run_for(11)
+    first_s = first_times_s(sim, "ack")
+    started = Counter(row["cell"] for row in events(sim, "ask") if first_s.get(row["session"], 99) < 2.5)
+    assert started[3] > 0.9 * min(started[0], started[1], started[2])
+
+
 def test_a_station_keeps_its_helpers_while_all_of_them_are_short_of_cpu():
     verifier = {"max_batch": 32, "fixed_ms": 25, "prefill_token_ms": 0.2, "cache_tokens": 400_000}
     riders = {"cell": 4, "count": 5, "reply_tokens": 3000}
@@ -124,3 +131,16 @@ def test_a_station_keeps_its_helpers_while_all_of_them_are_short_of_cpu():
     sim.run_for(5)
     in_bursts(sim, [sim.machines[name] for name in ("s0", "s1", "s2", "s3")], 0.15, 0.08, for_s=12)
     sim.conclude()
+
+
+def test_a_cell_goes_home_from_an_heir_with_no_verifier_while_its_riders_come_and_go():
+    riders = ONCE | {"count": 45, "join_s": [0, 30], "reply_tokens": [100, 400]}
+    absent = [{"server": number, "verifier": {"absent": True}} for number in (1, 2)]
+    zoned = [each | {"zone": zone} for each, zone in zip(absent, "ab", strict=True)]
+    sim = fleet(GPU, riders, servers=5, lend=True, stations=zoned)
+    sim.run_for(6)
+    repair = sim.faults.kill(sim.machines["s0"])
+    sim.run_for(3)
+    assert not sim.fleet.has_verifier(sim.primary().name)
+    repair()
+    sim.run_until(lambda: sim.record(0).primary.name == "s0", 10, "the return home")

@@ -25,7 +25,7 @@ from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
 from draftcell.cell.sought import SoughtReplies
 from draftcell.cell.standing import Standing
-from draftcell.control.estimates.cost import RESERVE_S, VerifierCost
+from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.cpu import COPIED
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
@@ -39,7 +39,6 @@ from draftcell.engine.seating.connections import PhoneListener
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
 from draftcell.models.names import is_exact, wording_of
-from draftcell.pool.forecast import STEPS
 from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasures
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
@@ -47,7 +46,7 @@ from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.erasures import Ages, AskAges
 from draftcell.protocol.greeting import VERSION, Greeting
-from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Rank, Warm
+from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Rank, Strain, Warm
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
@@ -430,11 +429,10 @@ class Node:
         if self._found.get(cell) and self._yields(cell):  # one that it had no copy of may be dark too
             return False
         stalls, runner, absent = self.resources.stalls, self.resources.loop.runner, self.resources.model.absent
-        late = stalls.stalling or STEPS * stalls.late_s > RESERVE_S  # its loss would cost a guest less
         now = self._clock.time()
         if runner.slowed(now) and evidence.guests_had_better_leave(runner.latest_batches(now), their_batch_s):
             return False
-        return runner.may_help(now, stalls.woke_at) and not (late or absent)
+        return runner.may_help(now, stalls.woke_at) and not absent
 
     def _own(self, cell: int) -> list[Container[bytes]] | None:
         """The sessions that it checks even without lending: those that began here, or any of a cell that it holds."""
@@ -448,7 +446,7 @@ class Node:
             return  # it must not say that the server lacks a cell that another worker has
         if isinstance(message, Need):
             lends = resources.prefill.needed or (resources.fleet.lend and not resources.draining)
-            if lends and self._may_help(message.cell) and not resources.shortage.starved:
+            if lends and self._may_help(message.cell) and resources.shortage.strain(self._clock.time()) is Strain.NONE:
                 self.lender.offers.needed(sender.name, message.cell)
         elif isinstance(message, Borrow):
             self.lender.borrowed(sender.name, message, None if resources.fleet.lend else self._own(message.cell))
@@ -457,7 +455,7 @@ class Node:
             working = self._may_help(message.cell, message.batch_s)
             stock = self.lender.stock(message, resources.checked(), working, resources.draining)
             stock.starting = resources.starting()
-            stock.leaving_s = 0.0 if resources.shortage.starved else stock.leaving_s
+            stock.strain = resources.shortage.strain(self._clock.time())
             self._send(sender.name, stock)
             resources.loop.wake()
         elif isinstance(message, AskAges | Ages):

@@ -171,6 +171,7 @@ class Service:
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
+        self.helpers.own_engine = resources.prefill.engine
         placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
         takeover = primary.won[1] if primary.epoch > 1 else ""
         logbook = resources.listener.logbook

@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
 from draftcell.engine.lending.placement import Placement
-from draftcell.pool.forecast import ROUND_S
 from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.phone import OTHER_MODEL, OtherModel
@@ -115,7 +114,7 @@ class Engines:
     def full(self, engine: Engine) -> bool:
         """It is another than this server's, and none of its verifiers has turns for one more session."""
         foreign = engine.identity != self._placement.prefill.engine
-        return foreign and all(helper.round_s >= ROUND_S for helper in self.verifiers(engine.identity))
+        return foreign and not any(helper.takes_more for helper in self.verifiers(engine.identity))
 
     def lost(self, engine: int, now: float) -> bool:
         """No verifier has it, and there has been time to look for one."""

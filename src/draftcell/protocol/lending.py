@@ -23,6 +23,15 @@ class Rank(IntEnum):
     NONE = 4
 
 
+class Strain(IntEnum):
+    """How short of CPU a helper's process is. What follows from that is for each primary to decide."""
+
+    NONE = 0
+    RESTING = 1  # it keeps up, but was overloaded in the last minutes, and may be again if it gets its work back
+    SHORT = 2  # it is late, or was a few seconds ago
+    STALLING = 3  # so late that its loss would cost a guest less, if another verifier could take her
+
+
 class Speed(Struct, array_like=True, frozen=True, gc=False):
     """Of one server, as it has measured itself."""
 
@@ -124,6 +133,7 @@ class Stock(Message):
     line: Backlog = Backlog()  # that a newcomer would find
     declined: list[bytes] = []  # of the cell's newcomers, since the last answer
     uncopied: Amount = 0  # tokens of all other cells' guests, that no verifier of another zone has
+    strain: Strain = Strain.NONE
 
     @property
     def leaving(self) -> bool:

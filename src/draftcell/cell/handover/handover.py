@@ -8,7 +8,7 @@ from collections.abc import Callable
 from math import inf
 
 from draftcell.cell.handover import rule
-from draftcell.cell.handover.homecoming import USUAL_S
+from draftcell.cell.handover.homecoming import USUAL_S, Crowds
 from draftcell.cell.handover.reach import Reach
 from draftcell.cell.handover.rule import OVERFULL, SWAMPED, Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
@@ -22,7 +22,6 @@ from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ANSWER_S
 
-CROWD = 1.02  # the growth in linked phones that counts as one
 PATIENCE_S = 3 * PROMISED_RESUME_S  # before a drain goes ahead regardless, or a home that did not act is asked again
 READY_WITHIN_S = 8.0  # for spare links and copies. A move needs neither, unless the last primary is then lost.
 RELAYED_S = 2.0  # after a blackout, phones may hear a standby first, and use its relay until their own links wake
@@ -69,7 +68,7 @@ class Handover:
         self._draining_since = inf
         self._relayed_since = inf  # most sessions
         self._thinning = False  # at the last look, it had too many sessions for a planned move
-        self._crowd = (-1, 0.0)  # how many phones were linked here after the last crowd, and when that came
+        self._crowds = Crowds(now)
 
     def consider(self, now: float, own: Condition, plight: Plight) -> None:
         self.held_since = self.held_since if self.held else now
@@ -79,8 +78,7 @@ class Handover:
         self.held, self.reason, self.unsafe, self.leaving = "", "", False, False
         self._draining_since = min(self._draining_since, now) if own.draining else inf
         self._relayed_since = min(self._relayed_since, now) if 2 * len(plight.relays) > plight.sessions else inf
-        phones, crowd_at = self._crowd
-        self._crowd = (own.phones, now) if own.phones > CROWD * phones + 1 else (min(phones, own.phones), crowd_at)
+        self._crowds.note(own.phones, now)
         fit = self.successors.fit(now, own.phones, plight)
         if not (self._unplanned(fit, plight, now) or self._planned(fit, own, plight, now)):
             self._awaited = "", False, inf
@@ -155,9 +153,9 @@ class Handover:
         return gap_s + max(2 * (self._guard.hosted * successor.round_trip_s + slower_s), prefill_s)
 
     def _settled(self, home: Successor, now: float) -> bool:
-        """It is the home server, it has kept up for a while, and phones are not still arriving."""
+        """It is the home server, it has kept up for a while, and no crowd is still arriving."""
         steady_at = max(home.follower.in_step_at, home.follower.late_at) + self.home_steady_s
-        at = max(steady_at, self._crowd[1] + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
+        at = max(steady_at, self._crowds.came_at + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
         return home.name == self._context.candidates[0] and now >= at
 
     def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:

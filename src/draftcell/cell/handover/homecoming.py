@@ -5,12 +5,13 @@ takes the cell over asks for a longer spell, and for twice that after another re
 well for so long, and stays a standby.
 """
 
-from math import inf
+from math import inf, sqrt
 
 USUAL_S = 3.0
 FIRST_BACKOFF_S = 10.0
 LONGEST_BACKOFF_S = 20.0  # since the heir carries two cells meanwhile, and an operator may be waiting for the return
 SOON_S = 60.0  # a return that lasts this long has held
+CHANCE = 2.0  # standard deviations of the number of phones, by which it may rise with no crowd
 
 
 def next_steady_s(steady_s: float, stayed_s: float) -> float:
@@ -18,6 +19,23 @@ def next_steady_s(steady_s: float, stayed_s: float) -> float:
     if stayed_s >= SOON_S:
         return USUAL_S
     return min(max(2 * steady_s, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
+
+
+class Crowds:
+    """Owns when a crowd last came to a primary. Its cell does not go home while one is arriving.
+
+    Riders who come and go make the number of phones wander by about its square root, and that is no crowd.
+    """
+
+    def __init__(self, now: float) -> None:
+        self.came_at = now
+        self._fewest = 0  # phones, since then
+
+    def note(self, phones: int, now: float) -> None:
+        if phones > self._fewest + 1 + CHANCE * sqrt(self._fewest):
+            self._fewest, self.came_at = phones, now
+        else:
+            self._fewest = min(self._fewest, phones)
 
 
 class Homecoming:

@@ -1,12 +1,16 @@
 """What a process gives up when it is short of CPU, in order.
 
-1. Its work for other servers. It says that it is *starved*, and they take their copies and their sessions elsewhere.
+1. Its work for other servers. It says that it is *starved*, and they take their copies and their sessions elsewhere,
+   if they have anywhere else (`engine/lending/strained.py`).
 2. Its riders' turns that are not due, by rests (`control/estimates/cpu.py`).
 3. Its cell, if it is still *swamped* and a standby would do better.
 """
 
 from draftcell.cell.handover.lag import Stalls
+from draftcell.control.estimates.cost import RESERVE_S
 from draftcell.control.estimates.cpu import FULL_AT_S, FULL_REST_TO_S
+from draftcell.pool.forecast import STEPS
+from draftcell.protocol.lending import Strain
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.replication.probation import Probation
 from draftcell.replication.timing import ANSWER_S, LATE_S
@@ -27,6 +31,14 @@ class Shortage:
     def gave_up_a_cell(self, now: float) -> None:
         self._falter(now, loaded=True)
         self.swamped_s = -PROMISED_WAIT_S  # for its backlog to clear, before another goes
+
+    def strain(self, now: float) -> Strain:
+        """For the cells that it helps."""
+        if self._stalls.stalling or STEPS * self._stalls.late_s > RESERVE_S:
+            return Strain.STALLING
+        if now < self._faltering.until:
+            return Strain.SHORT
+        return Strain.RESTING if self.starved else Strain.NONE
 
     def tick(self, now: float, elapsed_s: float, seats: int, guests: int) -> None:
         """A process that gives no turns may be far later, as when it takes several cells' archives."""

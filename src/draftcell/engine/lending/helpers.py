@@ -11,12 +11,13 @@ from math import inf
 import numpy as np
 
 from draftcell.control.estimates.crowd import one_by_one
+from draftcell.engine.lending.strained import Alternative, Use, use_of
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import loan_s, turn_s
+from draftcell.pool.forecast import ROUND_S, loan_s, turn_s
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Warm
+from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Strain, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
@@ -97,6 +98,16 @@ class Helper:
         return (self.stock.sessions - self.stock.starting + self.sessions) / self.stock.speed.turns_s
 
     @property
+    def spare_turns(self) -> float:
+        """The further sessions that it has turns for."""
+        return max(ROUND_S - self.round_s, 0.0) * self.stock.speed.turns_s
+
+    @property
+    def takes_more(self) -> bool:
+        """One that stalls is a last resort for running replies, and could promise a newcomer nothing."""
+        return self.round_s < ROUND_S and self.stock.strain is not Strain.STALLING
+
+    @property
     def turn_s(self) -> float:
         speed, guests = self.stock.speed, self.sessions
         return turn_s(speed, self.stock.sessions + guests) + loan_s(speed, self.round_trip_s, guests, self.round_s)
@@ -145,6 +156,7 @@ class Helpers:
     def __init__(self, context: Context, epoch: int, has_verifier: Callable[[str], bool] = bool) -> None:
         self.me = context.me.name
         self.has_verifier = has_verifier  # by the fleet file
+        self.own_engine = NOBODY  # of this server's verifier
         self.all: dict[str, Helper] = {}
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
@@ -212,6 +224,8 @@ class Helpers:
     def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> Helper | None:
         if (helper := self._followed.get(name)) is None or stock.poll != helper.poll:
             return None
+        if stock.strain and stock.working:
+            self._spare(helper, stock)
         self.changed |= helper.up != stock.working
         helper.take_stock(stock, seats)
         helper.stock_since = helper.polled_at
@@ -230,6 +244,16 @@ class Helpers:
             for seat in [*helper.known, *helper.orders]:
                 helper.clear(seat)
             helper.stock, helper.poll_at, helper.awaited_until = NO_STOCK, helper.polled_at + REFRESH_EVERY_S, -inf
+
+    def _spare(self, helper: Helper, stock: Stock) -> None:
+        """Take a helper that is short of CPU for one that is leaving or lost, if the cell can do without it."""
+        engine = stock.engine.identity
+        others = [each for each in self.up() if each is not helper and each.engine == engine]
+        verifiers = [Alternative(each.stock.strain, each.stock.leaving, each.spare_turns) for each in others]
+        use = use_of(stock.strain, helper.sessions, engine == self.own_engine, verifiers)
+        if use is not Use.STAYING:
+            stock.leaving_s = 0.0
+        stock.working = use is not Use.LOST
 
     def _poll(self, helper: Helper, texts: Mapping[int, CachedText], now: float) -> None:
         orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]

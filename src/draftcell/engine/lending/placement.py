@@ -204,7 +204,8 @@ class Placement:
         if engine == self.prefill.engine:
             return [helper for helper in self.invited if helper.engine == engine and helper.up]
         able = [helper for helper in self._helpers.up() if helper.engine == engine]
-        return [helper for helper in able if not helper.stock.leaving] or able
+        staying = [helper for helper in able if not helper.stock.leaving]
+        return staying or [helper for helper in able if helper.takes_more] or able
 
     def shortest_line(self, engine: int, now: float) -> Backlog:
         """Of the verifiers on which a new session of that engine may start."""
