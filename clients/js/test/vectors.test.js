@@ -19,8 +19,8 @@ for (const { message, hex } of read("wire.json")) {
 }
 
 test("integers are read in any form and never written as floats, and extra fields are ignored", () => {
-  const wide = msgpack.encode([19n, 1n, 2000n, "full", "extra"], { useBigInt64: true });
-  assert.deepEqual(decode(wide), { type: "Refuse", ticket: 1, retry_ms: 2000, reason: "full" });
+  const wide = msgpack.encode([26n, 1n, 2000n, [], "extra"], { useBigInt64: true });
+  assert.deepEqual(decode(wide), { type: "Kept", serial: 1, retention_s: 2000, erasures: [] });
   const hello = encode({ type: "Hello", version: 1, cell: 0, credential: "a", tokenizer: 2 ** 48, prefixes: 0 });
   assert.equal(Buffer.from(hello).toString("hex"), "96000100a161cf000100000000000000");
 });
