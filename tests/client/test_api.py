@@ -79,6 +79,20 @@ async def test_leaving_the_block_gives_up_the_seat_and_the_reader_gets_an_error(
 
 
 @in_loop
+async def test_a_reply_has_its_id_once_it_is_refused_or_admitted():
+    async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
+        cell.answer = lambda ticket: wire.NamingRefuse(ticket, 100, "the cell is full", b"\x01" * 12)
+        reply = client.ask(REQUEST, seat_within_s=0)
+        assert reply.id is None
+        with pytest.raises(RefusedError) as caught:
+            await reply.admission()
+        assert reply.id == caught.value.id == "01" * 12
+        cell.answer = None
+        await (reply := client.ask(REQUEST)).admission()
+        assert reply.id == reply.saved.session.hex() == "00" * 12
+
+
+@in_loop
 async def test_a_refusal_is_waited_out_or_raised():
     async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
         cell.answer = lambda ticket: wire.Refuse(ticket, 100, "the cell is full")

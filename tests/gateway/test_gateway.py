@@ -163,6 +163,18 @@ async def test_a_full_cell_is_429_and_a_dead_one_503(stream):
         assert (dead.value.status_code, dead.value.response.headers["Retry-After"]) == (503, "2")
 
 
+@pytest.mark.parametrize("stream", [False, True])
+@in_loop
+async def test_the_sdk_gives_the_cells_id_of_an_answer_and_of_a_refusal(stream):
+    async with serving(patience_s=0.5) as (cell, sdk):
+        answer = await sdk.chat.completions.with_raw_response.create(**CHAT, stream=stream)
+        await answer.http_response.aread()
+        cell.answer = lambda ticket: wire.NamingRefuse(ticket, 2500, "the cell is full", b"\x01" * 12)
+        with pytest.raises(openai.RateLimitError) as full:
+            await sdk.chat.completions.create(**CHAT, stream=stream)
+        assert (answer.request_id, full.value.request_id) == ("00" * 12, "01" * 12)
+
+
 @in_loop
 async def test_a_short_refusal_is_waited_out():
     async with serving() as (cell, sdk):

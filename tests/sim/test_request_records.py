@@ -75,6 +75,7 @@ def test_the_longest_wait_outlasts_the_live_pages_look():
 def test_repeats_of_a_refused_request_share_a_record_whose_id_the_phone_is_told():
     sim = full_cell()
     probe = Probe(sim)
+    probe.received = lambda data: probe.heard.append(wire.to_client.decode(data))
     for _ in range(3):
         probe.send(wire.Ask(1, SHORT))
         sim.run_for(1)

@@ -99,6 +99,8 @@ export interface PhoneOptions {
 
 /** It fires `change` when its final part or its draft change, and when it ends. */
 export interface Progress extends EventTarget {
+  /** For an operator's `draftcell why`. Null until a cell has admitted or refused the request. */
+  readonly id: string | null;
   /** The final tokens so far. */
   readonly tokens: number[];
   /** How many of those this phone had sent as drafts. */

@@ -14,6 +14,11 @@ export class Reply extends EventTarget {
     return this.#session.request;
   }
 
+  /** For an operator's `draftcell why`. Null until a cell has admitted or refused the request. */
+  get id() {
+    return this.#session.id;
+  }
+
   /** Its `session` and the `cell` that has it. Null until it is admitted. */
   get place() {
     return this.#session.place;

@@ -64,6 +64,8 @@ export class Session extends EventTarget {
   #asks = 0;
   /** It has been told when to ask again. */
   #refused = false;
+  /** The id that it would have, as the latest refusal said. */
+  #refusedId = null;
   #aliveAt = -Infinity;
   /** When the last draft with a stamp was sent. */
   #timedAt = -Infinity;
@@ -111,6 +113,11 @@ export class Session extends EventTarget {
 
   get admitted() {
     return this.#id !== null;
+  }
+
+  get id() {
+    const id = this.#id ?? this.#refusedId;
+    return id && Array.from(id, (byte) => byte.toString(16).padStart(2, "0")).join("");
   }
 
   get place() {
@@ -344,7 +351,8 @@ export class Session extends EventTarget {
     this.wantsSpares = true;
   }
 
-  #refuse({ retry_ms, reason }) {
+  #refuse({ retry_ms, reason, id }) {
+    if (id?.length) this.#refusedId = id;
     // The admission of another ask has overtaken this, as from the last primary.
     if (--this.#asks > 0 && this.#id) return this.ask();
     if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof();

@@ -120,7 +120,7 @@ const MESSAGES = [
     { ticket: count, position: count, tokens, finish: count, stamp: count, order, reason: str },
     { term: listOf(count) },
   ],
-  [19, "Refuse", { ticket: count, retry_ms: count, reason: str }],
+  [19, "Refuse", { ticket: count, retry_ms: count, reason: str }, { id: bin }],
   [20, "Error", { ticket: count, code: str, message: str }, { wording, servers: listOf(str) }],
   [24, "Prefixes", { version: wide, texts }, { system_prompt: str, max_reply_tokens: count }],
   [

@@ -38,6 +38,16 @@ test("an admitted phone is heard from every 3 s", async (t) => {
   );
 });
 
+test("a reply has its id once it is refused or admitted", async (t) => {
+  const script = new Script(t);
+  await script.run(...asked());
+  assert.equal(script.reply.id, null);
+  await script.run(receive(A, "Refuse", { ticket: 1, retry_ms: 100, reason: "full", id: new Uint8Array(12).fill(10) }));
+  assert.equal(script.reply.id, "0a".repeat(12));
+  await script.run(admit(A));
+  assert.equal(script.reply.id, "00".repeat(12));
+});
+
 test("time spent suspended does not kill a link", async (t) => {
   const script = new Script(t);
   await script.run(...admitted(), { do: "mute", url: A });

@@ -116,6 +116,11 @@ class Reply(Listener):
         return list(self._session.shown)
 
     @property
+    def id(self) -> str | None:
+        """For an operator's `draftcell why`. It is known once a cell has admitted or refused the request."""
+        return (self._session.id or self._session.refused_id).hex() or None
+
+    @property
     def saved(self) -> Saved:
         """For `Client.resume`. Await `admission` first."""
         if self._session.id is None:
@@ -237,14 +242,14 @@ class Reply(Listener):
 
     def refused(self, reason: str, retry_s: float) -> None:
         """If it would give up before the cell's time, it does so now, while the app can still keep to that time."""
-        self._refusal = RefusedError(reason, retry_s)
+        self._refusal = RefusedError(reason, retry_s, self.id)
         self._refused_s += retry_s
         too_late = self._refused_s > self._seat_within_s or not self._patience.outlasts(retry_s)
         if self._session.id is None and too_late:
             self.cancel(self._refusal)
 
     def held(self, reason: str) -> None:
-        self._refusal = RefusedError(reason, ANSWER_WITHIN_S)
+        self._refusal = RefusedError(reason, ANSWER_WITHIN_S, self.id)
 
     def advanced(self) -> None:
         self.progressed()

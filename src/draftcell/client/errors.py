@@ -37,12 +37,16 @@ class OtherTokenizerError(OtherModelError, DeniedError):
 
 
 class RefusedError(ClientError):
-    """The cell has no seat now, or one of the operator's rules bids the rider wait. `code` says which."""
+    """The cell has no seat now, or one of the operator's rules bids the rider wait. `code` says which.
 
-    def __init__(self, reason: str, retry_s: float) -> None:
+    `id` is the request's, as in `Reply.id`.
+    """
+
+    def __init__(self, reason: str, retry_s: float, id: str | None = None) -> None:
         super().__init__(f"{reason}; try again in {retry_s:.1f} s")
         self.retry_s = retry_s
         self.code = code_in(reason) or "cell_full"
+        self.id = id
 
 
 class UnavailableError(ClientError):

@@ -26,6 +26,7 @@ from draftcell.protocol.phone import (
     Leave,
     Mark,
     NamingAdmit,
+    NamingRefuse,
     OtherModel,
     Refuse,
     Request,
@@ -110,6 +111,7 @@ class Session:
         self.request = request
         self.id = known_id  # otherwise known once admitted
         self.admitted = False
+        self.refused_id = b""  # that it would have, as the latest refusal said
         self._quotable = known_id is None and request.key is None  # or the cell's blocks may not be the request's
         self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
         self.marks: tuple[Mark, ...] = ()  # of its user, if it has one, when it was admitted
@@ -410,6 +412,8 @@ class Session:
 
     def _refuse(self, refusal: Refuse) -> None:
         self._asks -= 1
+        if isinstance(refusal, NamingRefuse) and refusal.id:
+            self.refused_id = refusal.id
         if self.id is not None and self._asks > 0:
             self._ask()  # the admission of another ask has overtaken this, as from the last primary
             return

@@ -8,7 +8,7 @@ from http import HTTPStatus
 
 from aiohttp import hdrs, web
 
-from draftcell.gateway.errors import RETRY_AFTER_MS, ApiError, bad_key
+from draftcell.gateway.errors import REQUEST_ID, RETRY_AFTER_MS, ApiError, bad_key
 from draftcell.net.origins import LOCAL_HOST, listed
 
 BEARER = "Bearer "
@@ -71,7 +71,7 @@ class Access:
         if (origin := http.headers.get(hdrs.ORIGIN)) is None or not listed(origin, self.origins):
             return
         headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = origin
-        headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = f"{hdrs.RETRY_AFTER}, {RETRY_AFTER_MS}"
+        headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = f"{hdrs.RETRY_AFTER}, {RETRY_AFTER_MS}, {REQUEST_ID}"
         if is_preflight(http):
             headers[hdrs.ACCESS_CONTROL_ALLOW_METHODS] = "GET, POST, PUT, DELETE"
             headers[hdrs.ACCESS_CONTROL_ALLOW_HEADERS] = http.headers.get(hdrs.ACCESS_CONTROL_REQUEST_HEADERS, "")

@@ -22,6 +22,7 @@ from draftcell.client import (
     ClientError,
     DeniedError,
     OtherModelError,
+    RefusedError,
     Reply,
     RequestError,
     Rules,
@@ -34,7 +35,7 @@ from draftcell.gateway.access import Access, is_preflight
 from draftcell.gateway.answers import Answer, Reading, Source
 from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, Choice, CompletionBody, Limits, Move, Shared
 from draftcell.gateway.completions import Completion
-from draftcell.gateway.errors import ApiError, bad_field, bad_key, from_client, from_objection
+from draftcell.gateway.errors import REQUEST_ID, ApiError, bad_field, bad_key, from_client, from_objection
 from draftcell.gateway.events import stream
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
@@ -74,6 +75,7 @@ ROUTES: dict[str, Kind] = {
     "/v1/completions": CompletionBody,
     RESPONSES: ResponseBody,
 }
+CALL = web.RequestKey("call", Call)  # of a request that takes a phone
 RIDER = web.RequestKey("rider", Rider)  # of a request that came with her own token
 
 
@@ -142,6 +144,7 @@ class Gateway:
         """Serve until the block ends. Gives the port, which matters if it was asked for as 0."""
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
         app.on_response_prepare.append(self._access.add_headers)
+        app.on_response_prepare.append(_add_id)
         for route, kind in ROUTES.items():
             app.router.add_post(route, partial(self._complete, kind))
         app.router.add_get("/v1/responses/{id}", self._retrieve)
@@ -344,12 +347,15 @@ class Gateway:
         """A request that takes a phone is in the metrics, and a drain waits for it."""
         answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, route)
         self._under_way.add(answered)
+        http[CALL] = call
         try:
             self._check_open()
             return await answer(call)
         except (ApiError, ClientError, web.HTTPClientError) as cause:
             error = _api_error(http, cause)
             call.outcome = error.code
+            if isinstance(cause, RefusedError):
+                call.refused_id = cause.id
             return error.response()
         except Exception:
             call.outcome = "internal_error"
@@ -529,6 +535,11 @@ class Gateway:
                 else:
                     unless_admitted.pop_all()
                     return reply
+
+
+async def _add_id(http: web.Request, response: web.StreamResponse) -> None:
+    if CALL in http and (known := http[CALL].id) is not None:
+        response.headers[REQUEST_ID] = known
 
 
 def _user(body: Body, conversation: Conversation) -> bytes | None:

@@ -11,6 +11,7 @@ from draftcell.client import ClientError, RefusedError, RequestError, Unavailabl
 from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
 from draftcell.protocol.rules import CANNOT_CHECK, FINAL_CODES, PROMPT_OVER_LIMIT, reason_with
 
+REQUEST_ID = "X-Request-Id"  # OpenAI's SDKs show it on every answer and error
 RETRY_AFTER_MS = "Retry-After-Ms"
 RETRY_UNAVAILABLE_S = 2.0
 # LiteLLM and LangChain know this error by the words "prompt is too long", and not by its code.

@@ -44,9 +44,15 @@ class Call:
     def __init__(self, metrics: Metrics, route: str) -> None:
         self.outcome = ABANDONED
         self.replies: list[Reply] = []
+        self.refused_id: str | None = None
         self._metrics = metrics
         self._route = route
         self._arrived = time.monotonic()
+
+    @property
+    def id(self) -> str | None:
+        """By which the cell knows its first choice."""
+        return self.replies[0].id if self.replies else self.refused_id
 
     def began(self) -> None:
         self._metrics.first_text.observe(time.monotonic() - self._arrived)

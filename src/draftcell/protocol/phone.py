@@ -378,7 +378,10 @@ class Refuse(Message, tag=19):
     ticket: int
     retry_ms: int
     reason: str
-    id: bytes = b""  # that its session would have, by which an operator finds its record
+
+
+class NamingRefuse(Refuse, tag=19):
+    id: bytes = b""  # that the request's session would have, by which an operator finds its record
 
 
 class Error(Message, tag=20):
@@ -465,10 +468,10 @@ from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPho
 
 
 class Reader:
-    """Decodes what a server sends, with its admissions and acks in these forms."""
+    """Decodes what a server sends, with its admissions, acks and refusals in these forms."""
 
-    def __init__(self, admit: type[Admit], ack: type[Ack]) -> None:
-        self._decode = msgspec.msgpack.Decoder(Status | Prefixes | admit | ack | Refuse | Error | Kept | Posted).decode
+    def __init__(self, admit: type[Admit], ack: type[Ack], refuse: type[Refuse]) -> None:
+        self._decode = msgspec.msgpack.Decoder(Status | Prefixes | admit | ack | refuse | Error | Kept | Posted).decode
 
     def decode(self, data: bytes) -> ToPhone:
         message: ToPhone = self._decode(data)
@@ -480,7 +483,7 @@ class Reader:
         return message
 
 
-to_phone, to_client = Reader(Admit, Ack), Reader(NamingAdmit, TreeAck)
+to_phone, to_client = Reader(Admit, Ack, Refuse), Reader(NamingAdmit, TreeAck, NamingRefuse)
 
 
 def encode_draft(draft: Draft) -> bytes:

@@ -68,6 +68,10 @@ export class ChatReply extends EventTarget {
     return [...this.#tokens];
   }
 
+  get id() {
+    return this.#reply.id;
+  }
+
   get accepted() {
     return this.#reply.accepted;
   }

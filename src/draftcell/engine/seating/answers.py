@@ -7,6 +7,7 @@ from draftcell.engine.seating.desk import Desk
 from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.limits import TOO_OFTEN
 from draftcell.protocol.phone import (
+    NamingRefuse,
     Refuse,
     Wait,
 )
@@ -36,7 +37,7 @@ class Answers:
     def put_off(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> Wait | Refuse:
         if self._requests.hold(connection, now + refusal[0], now):
             return Wait(ticket, reason=refusal[1])
-        return Refuse(ticket, int(refusal[0] * 1000), refusal[1], self._scheduler.scribe.id_of(connection))
+        return NamingRefuse(ticket, int(refusal[0] * 1000), refusal[1], self._scheduler.scribe.id_of(connection))
 
     def ask_again(self, seat: Seat, link: PhoneConnection, ticket: int, session: Session | None, reason: str) -> None:
         """Have the phone repeat its request, if it still uses this link. It does so at an admission, on any link.
