@@ -10,6 +10,7 @@ EXTRA_OF = {
     "scipy": "lab",
     "trustme": "lab",
     "matplotlib": "study",
+    "opentelemetry": "otel",
     "huggingface_hub": "text",
     "jinja2": "text",
     "tokenizers": "text",

@@ -27,6 +27,7 @@ def test_a_plain_install_has_all_that_these_import(tmp_path, command):
         ("compare quiet --out out", "lab"),
         ("bench quiet --secure --out out", "lab"),
         ("study --quick", "study"),
+        ("spans http://127.0.0.1:9/v1/traces", "otel"),
         ("gateway --model some/model", "text"),
     ],
 )

@@ -12,6 +12,7 @@ from draftcell.admin.client import AT_ONCE, STATUS_WITHIN_S, AdminClient
 from draftcell.admin.groups import lacks_copy
 from draftcell.admin.overview import CellView, Overview, overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
+from draftcell.cli.tables import aligned
 from draftcell.editions.current import current_fleet
 from draftcell.settings import Fleet, edition_number
 
@@ -85,7 +86,7 @@ def _show(seen: Overview) -> None:
     console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
     if seen.causes:
         console.print(*seen.causes, "", sep="\n", style="yellow")
-    heading, *rows = _aligned([COLUMNS, *map(_row, seen.cells)])
+    heading, *rows = aligned([COLUMNS, *map(_row, seen.cells)], FIGURES)
     table = Text()
     table.append(heading, "bold")
     for row, cell in zip(rows, seen.cells, strict=True):
@@ -110,12 +111,3 @@ def _colour(cell: CellView) -> str | None:
     if not cell.serving:
         return "red"
     return None if cell.state == "serving" and not cell.late else "yellow"
-
-
-def _aligned(rows: list[tuple[str, ...]]) -> list[str]:
-    """One line for each row. Rich's own tables take over a second for a thousand."""
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    layout = "  ".join(
-        f"{{:{'>' if name in FIGURES else '<'}{width}}}" for name, width in zip(COLUMNS, widths, strict=True)
-    )
-    return [layout.format(*row).rstrip() for row in rows]

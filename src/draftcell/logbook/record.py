@@ -11,6 +11,7 @@ Outcome = Literal[
     "refused",  # and the phone did not ask again
     "denied",
     "failed",  # with an `error`
+    "other_model",  # the phone was told which model the cell gives, and usually asks again at once
     "left",  # the phone gave it up
     "disconnected",  # the phone's link closed
     "stopped",  # the server took the seat back, or the phone asked again

@@ -13,7 +13,7 @@ from draftcell.logbook.book import Filed, Logbook
 from draftcell.logbook.record import NOT_SERVING, TOO_LONG, Outcome, RequestRecord
 from draftcell.protocol import requests
 from draftcell.protocol.limits import SEAT_KEPT_S
-from draftcell.protocol.phone import MISSING_TEXT, Ask, Error, Finish, Refuse, Resume, ToPhone, Wait
+from draftcell.protocol.phone import MISSING_TEXT, OTHER_MODEL, Ask, Error, Finish, Refuse, Resume, ToPhone, Wait
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
@@ -131,6 +131,8 @@ class Scribe:
             _hold(record, message.reason)
         elif message.code == MISSING_TEXT:
             _hold(record, SENT_AGAIN)
+        elif message.code == OTHER_MODEL:
+            self._close(page, "other_model", now)
         else:
             too_long = message.message.startswith((requests.TOO_LONG, requests.OVER_CACHE))
             record.error = TOO_LONG if too_long else message.code
