@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 
 from draftcell.logbook.record import TOO_LONG, Outcome, RequestRecord
+from draftcell.protocol import rules
 
 NOTICED_MS = 500  # a shorter step of a wait is not worth a sentence of its own
 ERRORS = {
@@ -14,6 +15,11 @@ ERRORS = {
     "position_not_saved": "the phone has more of the reply than the cell does",
     "text_differs": "the phone has another text than the cell does",
     "replaced": "the rider made another request, which took the seat",
+    rules.SYSTEM_PROMPT_REQUIRED: "it lacks the operator's system prompt",
+    rules.SYSTEM_TURN_FORBIDDEN: "it has a system message of its own, which the operator forbids",
+    rules.PROMPT_OVER_LIMIT: "its prompt is longer than the operator allows",
+    rules.REPLY_OVER_LIMIT: "its max_tokens is more than the operator allows",
+    rules.CONTENT_FLAGGED: "the operator's moderation service flagged it, or could not read it",
 }
 ENDINGS: dict[Outcome, str] = {
     "waiting": "It is still waiting.",
