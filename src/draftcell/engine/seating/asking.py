@@ -19,7 +19,7 @@ from draftcell.protocol.peer import Departure, Fetched, Head
 from draftcell.protocol.phone import (
     Ask,
     Error,
-    Refuse,
+    NamingRefuse,
     Request,
     Resume,
 )
@@ -125,7 +125,7 @@ class Asking(Clerk):
         if not connection.confirm():  # its token may have expired while the ask was waiting
             return
         if objection == UNVETTED:
-            self._send(connection, Refuse(ask.ticket, int(RETRY_S * 1000), objection))
+            self._send(connection, NamingRefuse(ask.ticket, int(RETRY_S * 1000), objection, name))
             return
         if not self._doubt.allows(connection.phone, resume, None, asked=True):
             self._resuming.hold(connection, resume, now)
