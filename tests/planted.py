@@ -78,9 +78,10 @@ BUGS = {
     "a skip without the reserve": [(quorum.confirmed, "(*awaited, *reserves)", "awaited")],
     "a skip of every late standby": [(quorum.confirmed, "member.name != name]", "member.name not in late] or awaited")],
     "a skip that the record does not allow": [(InSyncSet.choose, "skips=skips", "skips=False"), ANY_SKIP],
-    "a takeover that merges nothing": [(Inheritance.__init__, " and not (record.skips or away)", "")],
+    "a takeover that merges nothing": [(Inheritance.__init__, " and self._vouchers is None", "")],
     "a takeover that trusts a restarted disk": [
-        (Inheritance.merged, "theirs.whole and member in self._vouchers", "True")
+        (Inheritance.merged, "theirs.whole and ", ""),
+        (Inheritance.merged, "member in (self._vouchers or ())", "True"),
     ],
     "a recovery that is content with two disks": [
         (claims._recover, "if poll.short:", "if False:"),

@@ -17,7 +17,7 @@ An erasure has no time, so it took every session that had not heard of it.
 
 - The command grants an etcd lease that is named after the erasure and holds no key. What has run off it is the erasure's age, at least. A server reads that with each new erasure, and passes it on with it.
 - A primary notes when it opened each session (`sessions/births.py`). If that was after all of the rider's new erasures, the session names them, and is sent whole to the standbys.
-- Ages are cut by a second, and by a tenth at each server, for clocks that run at different rates. A session is as old as the steady clock or the date says, whichever is more, and as old as any session that it quotes.
+- Ages are cut by a second, and by a tenth, for clocks that run at different rates. A session is as old as the steady clock or the date says, whichever is more, and as old as any session that it quotes.
 - The command sends the age with each call, by its own clock or the lease. A hub's workers pass it to each other.
 - The command refuses, before it records anything, if a server of 0.4.0 answers.
 
@@ -58,10 +58,35 @@ The first answer was to spare by id only if a write of the last 0.3 s had been c
 Now a primary drops an unfinished reply like any other, and brings it back once its next write has been saved. That write proves that it had no successor, and any later one has the erasure.
 The phone is told to resume, which costs it one round trip. Sparing no unfinished reply would have been simpler, and would take every running reply at the end of a plain outage.
 
+## An unfinished reply whose primary has died
+
+A takeover needs the store, so a standby always hears of the erasure before it can lead. It cannot tell then that its copy is whole, and the others drop theirs at the same moment.
+
+| Option | Result |
+| --- | --- |
+| Every standby spares its copy | Not built. It is the first form again: a short copy survives where a longer one had no age. |
+| Each server saves a note of what it dropped, for the census to compare | Not built. It is a new kind of saved state, and a restarted server drops its copy before anyone can ask. |
+| **The standby keeps the text in memory alone, and brings it back if it succeeds and had missed no write** | Built (`replication/held_back.py`). Copies already say how far they have got, so no message changed. |
+
+- Standbys learn the ages of unfinished replies by id and rank, with the same question as before. A successor then knows them by id, so it also spares them from an erasure that it hears of later.
+- "Missed no write" is the takeover's own rule, applied to the record that the standby last followed (`Inheritance.missed_nothing`). I first used the takeover's verdict itself. But a real outage of etcd breaks connections, so the next primary nearly always comes by a recovery, which has no such verdict.
+- A disk saves its progress only once a second, so a restarted server understates it. One running process must therefore agree. Without that condition, a test brings back a short copy.
+- The text comes back at the term's first release, for the same reason as a primary's own.
+- I first excluded every doubt. That left out the plainest case, a primary that stays dead after an outage. Its absence alone is now allowed. It could have acknowledged more only with other standbys whose disks have since been spoiled, and would drop that text anyway on its return.
+
+This cost a healthy cell one test of an empty list for each release.
+
+I had listed a reply that moved back to a cell among those that are taken. A script shows that it is spared, as long as that cell's primary knows the age of its own copy.
+
+## An age that shrank on its way
+
+More messages changed the order in which four simulated servers heard of an erasure, and an old test failed. Each server took a tenth off the age before it passed that on. So 92 s reached the primary as 67 s, and it took a reply of 72 s that two standbys spared.
+One tenth covers any mixture of clocks, since no two differ by more. It is now taken off once, where the ages are compared.
+
 ## What is left
 
-An unfinished reply is still taken if its primary has changed. A standby cannot tell that its copy is whole, and the others may already have dropped theirs.
-It could keep the text unserved until a census had compared it with notes of what the others dropped. That was not built.
+An unfinished reply is still taken if its successor had missed a write, had restarted, or is in doubt of a second server. No argument shows that these cannot be mended: another standby may hold the whole text in memory, and could be asked for it.
+The promises [assume](../../docs/promises.md#what-is-assumed) that an erased name waits for `erase` to exit with 0, which rules out every case on this page.
 
 ## Where no fix is possible
 
@@ -77,4 +102,4 @@ A copy that has been handed to another cell is never spared, so a rider whose mo
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 
-The tests of an unfinished reply and of a power cut are expected to fail.
+The test of a power cut is expected to fail.

@@ -10,7 +10,7 @@ from simulated import LONG, Probe, running, stored, target
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
 from draftcell.sessions.births import Births
-from draftcell.sessions.erasures import owner
+from draftcell.sessions.erasures import Erasures, owner
 
 ERASURE = owner("probe") + bytes(8)
 EARLIER, LATER = wire.Request("Where is my bag?", 1, 5), wire.Request("Where is the exit?", 2, 5)
@@ -153,6 +153,14 @@ def test_a_stale_standby_does_not_spare_the_start_of_a_reply():
     assert stored(sim, request) in (None, probe.tokens())
 
 
+def test_an_erasures_age_is_cut_once_however_many_servers_have_passed_it_on():
+    ages_s = {ERASURE: 100.0}
+    for now in 5000.0, 20.0, 700.0:
+        (erasures := Erasures()).note_ages(ages_s, now)
+        ages_s = erasures.ages_s(ERASURE, now)
+    assert erasures.older_than(ERASURE, 89, now) and not erasures.older_than(ERASURE, 91, now)
+
+
 def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
     births = Births(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
     asked, clock.time = births.now(), lambda: 160.0
@@ -189,15 +197,96 @@ def test_no_age_is_forgotten_while_the_erasure_is_being_read(monkeypatch):
     assert stored(sim, LATER) == shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
-def test_an_unfinished_later_reply_is_spared_although_its_primary_has_restarted():
-    sim, heal = erased_during_a_cut()
+def erased_during_an_outage(outage):
+    """Servers that lose their connections distrust the store afterwards, so the next primary then needs a recovery."""
+    sim = running(QUIET, servers=4, for_s=4)
+    heal = sim.faults.inject("etcd_down") if outage == "break" else sim.store.cut_off(None)
+    sim.run_for(2)
+    sim.watch.erased.add(Probe(sim, name="earlier").ask(LONG))
+    sim.run_for(2)
+    for erasure in ERASURE, owner("earlier") + bytes(8):
+        put(sim.store, erasure)
+        sim.store.leases[erasure] = sim.world.now
+    sim.run_for(8)
+    return sim, heal
+
+
+OUTAGES = pytest.mark.parametrize("outage", ["cut", "break"])
+
+
+@OUTAGES
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_unfinished_later_reply_goes_on_although_its_primary_has_died(outage, restarts):
+    sim, heal = erased_during_an_outage(outage)
+    sim.watch.erased.add((first := Probe(sim)).ask(LONG))
+    sim.run_for(2)
+    start = sim.faults.inject("kill")
+    if restarts:
+        start()
+    heal()
+    sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor", step_s=0.001)
+    earlier = wire.session_id("earlier", LONG)
+    assert not any(each.node.copies[0].table.get(earlier) for each in sim.machines.values() if each.process.alive)
+    doubt = (probe := Probe(sim)).wait_for(wire.Status).doubt
+    assert bool(doubt) == (outage == "break" and not restarts)
+    probe.send(wire.Resume(1, wire.session_id("probe", LONG), len(first.tokens()), vouch=doubt))
+    sim.run_for(2)
+    shown = first.tokens() + probe.tokens()
+    assert probe.tokens() and shown == target(LONG)[: len(shown)] and len(holders(sim, LONG)) >= 3
+
+
+@OUTAGES
+@pytest.mark.parametrize("others_restart", [False, True])
+def test_a_successor_that_missed_a_write_does_not_spare_the_start_of_a_reply(outage, others_restart):
+    sim, heal = erased_during_an_outage(outage)
+    sim.watch.erased.add((probe := Probe(sim)).ask(LONG))
+    sim.run_for(2)
+    table = sim.machines["s1"].node.copies[0].table
+    second = table.clock
+    sim.run_until(lambda: table.clock > second, 2, "a second to begin, which saves each disk's progress", step_s=0.001)
+    sim.faults.cut([("s0", "s1")])
+    sim.run_for(0.7)
+    assert len(probe.tokens()) > len(table.get(wire.session_id("probe", LONG)).tokens)
+    others = [sim.machines[name] for name in ("s0", "s2", "s3")]
+    sim.faults.inject_into("kill", others if others_restart else others[:1])()
+    for machine in others:  # so that only s1 can claim
+        sim.faults.cut_from_records(machine)
+    heal()
+    sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 10, "a successor")
+    assert sim.primary().name == "s1"
+    sim.run_for(2)
+    assert stored(sim, LONG) is None
+
+
+def test_a_successor_that_hears_of_the_erasure_only_later_spares_the_reply_too():
+    sim = running(QUIET, servers=4, for_s=4)
+    heal, erased_at = sim.store.cut_off(None), sim.world.now
+    sim.run_for(10)
+    sim.watch.erased.add((first := Probe(sim)).ask(LONG))
+    sim.run_for(2)
+    sim.faults.inject("kill")
+    heal()
+    sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor")
+    Probe(sim).resume(LONG, len(first.tokens()))
+    sim.run_for(1)
+    sim.call(sim.primary(), lambda: sim.primary().node.records.take(ERASURE, {ERASURE: sim.world.now - erased_at}))
+    sim.run_for(2)
+    assert stored(sim, LONG)[: len(first.tokens())] == first.tokens()
+
+
+def test_a_later_reply_that_moved_away_and_back_stays():
+    sim = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4)
+    heal = sim.store.cut_off(None)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = sim.world.now
+    sim.run_for(20)
     sim.watch.erased.add(Probe(sim).ask(LONG))
-    sim.run_for(3)
-    sim.faults.inject("kill")()
+    for cell in 1, 0:
+        (probe := Probe(sim, cell=cell)).resume(LONG, 0, from_cell=1 - cell)
+        sim.run_for(1)
     heal()
     sim.run_for(15)
-    assert holders(sim, LONG)
+    assert probe.tokens() and stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
 def test_a_primary_that_may_have_been_replaced_does_not_spare_the_start_of_a_reply():

@@ -15,7 +15,7 @@ from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
 from draftcell.replication import claims, quorum
 from draftcell.replication.census import Census
-from draftcell.replication.inheritance import Inheritance
+from draftcell.replication.inheritance import Inheritance, vouchers
 from draftcell.replication.site import Site
 from draftcell.settings import ControlSettings, cell_urls
 
@@ -497,7 +497,7 @@ def test_a_barred_claim_is_not_served_if_all_of_its_links_return_together():
 
 
 ANY_PROCESS = (Site._trusted, " and each.member in (*known, each.stand_in)", "")
-AWAY = "record.site and context.me.name not in record.site"
+AWAY = "record.site and name not in record.site"
 
 # By the model's name where it has one: the history that catches it, and its edits.
 MUTANTS = {
@@ -512,7 +512,7 @@ MUTANTS = {
     ),
     "site-sure": (the_site_restarts_on_old_disks, (Census.want, "(*awaited, *self._off_site)", "tuple(awaited)")),
     "list-off-site": (the_disk_forgets_the_sites_term_and_meets_the_old_primary, ANY_PROCESS),
-    "heir-off-site": (only_the_disk_has_heard_that_a_claim_is_barred, (Inheritance.__init__, AWAY, "False")),
+    "heir-off-site": (only_the_disk_has_heard_that_a_claim_is_barred, (vouchers, AWAY, "False")),
     "site-unrecorded": (
         a_site_that_was_declared_off_starts_again_with_empty_folders,
         (claims.on_site, "not any(each.whole or each.damaged for each in there.values())", "False"),

@@ -29,6 +29,7 @@ from draftcell.protocol.peer import (
     Witness,
     encode,
 )
+from draftcell.replication.held_back import HeldBack
 from draftcell.replication.log_format import Absent, Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
@@ -55,6 +56,7 @@ class SessionLog:
     ) -> None:
         self.births = Births(clock)
         self.table = Table(disk.archive(cell), erasures, self.births)
+        self.held_back = HeldBack(self.table, self.births)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self.in_step_epoch = 0  # the last in which it held all that its primary did
@@ -174,6 +176,8 @@ class SessionLog:
         self._compact([], erased=gone)
         if later := [each.piece(0) for each in gone if self.births.spare(self.table.erasures, each.head, each)]:
             self.save(list(filter(self.table.merge, later)))  # they began after it, and so come back naming it
+        if self.births and not self.early:
+            self.held_back.add([each.piece(0) for each in gone if not each.finish], self.progress)
         return [session for session in gone if session.id not in self.table.sessions]
 
     def outlived(self, theirs: Witness, unneeded_s: float) -> bool:

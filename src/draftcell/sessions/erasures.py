@@ -78,7 +78,7 @@ class Erasures:
         self.sums = NO_SUMS
         self.fleet = ""  # its id, which is random, and shown to no phone
         self.listeners: list[Callable[[bytes], object]] = []  # each is given the new erasures, from inside `add`
-        self.made_by: dict[bytes, float] = {}  # for some of the erasures: a later moment, on this process's clock
+        self._aged_from: dict[bytes, float] = {}  # for some of the erasures: when each was heard of, less its age
         self._parts = [b""] * PARTS
         self._contained = {EMPTY_SUM}  # the sum of each part that it has had or taken in: it has all of those for good
         self.add(packed)
@@ -124,14 +124,18 @@ class Erasures:
         return hashlib.sha256(erased).digest()[:ID_BYTES]
 
     def note_ages(self, ages_s: dict[bytes, float], now: float) -> None:
-        """Those erasures are at least so old. Call before they are added."""
+        """Those erasures are at least so old, by the clocks that have timed them. Call before they are added."""
         for erasure, age_s in ages_s.items():
-            self.made_by[erasure] = min(self.made_by.get(erasure, now), now - CLOCK_RATE * age_s)
+            self._aged_from[erasure] = min(self._aged_from.get(erasure, now), now - age_s)
 
     def ages_s(self, packed: bytes, now: float) -> dict[bytes, float]:
-        return {
-            erasure: now - self.made_by[erasure] for erasure in unpack(packed) if self.made_by.get(erasure, now) < now
-        }
+        """As they are passed on. Nothing is taken off, or an age would depend on the way by which the news came."""
+        ages_s = {erasure: now - self._aged_from.get(erasure, now) for erasure in unpack(packed)}
+        return {erasure: age_s for erasure, age_s in ages_s.items() if age_s > 0}
+
+    def older_than(self, erasure: bytes, age_s: float, now: float) -> bool:
+        """Whether it surely is, by this process's clock. Others have timed most of its age, and may run faster."""
+        return CLOCK_RATE * (now - self._aged_from.get(erasure, now)) > age_s
 
     def add(self, packed: bytes) -> bytes:
         """Returns those that are new."""

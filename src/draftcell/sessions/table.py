@@ -135,6 +135,12 @@ class Table:
                 self.joint_lines.update(needed)
         return joined
 
+    def bring_back(self, piece: Piece) -> bool:
+        """Take a whole session that was dropped. False if it has since begun again, expired or been erased."""
+        if self.get(piece.session) is not None:
+            return False
+        return self.merge(piece) and self.get(piece.session) is not None
+
     def contradicts(self, piece: Piece) -> bool:
         return (session := self.get(piece.session)) is not None and session.contradicts(piece)
 

@@ -32,6 +32,7 @@ class AgeExchange:
         self._ask_at, me = now + ANSWER_S, self._me
         for cell, copy in self._copies.items():
             copy.births.forget(before=self._store.answered_at - HEARD_WITHIN_S)
+            copy.held_back.review(copy.progress)
             if self._store.failing and (record := copy.record) and me.name in record.holders:
                 for name in record.names[1:] if record.primary.name == me.name else record.names[:1]:
                     self._send(name, AskAges(cell, me.start, copy.births.now(), self._heard.get((cell, name), (0, 0))))
@@ -41,6 +42,7 @@ class AgeExchange:
             return
         if isinstance(message, AskAges):
             start, count = message.heard
+            copy.births.running(copy.table.sessions.values())
             ages_s, count = copy.births.after(count if start == self._me.start else 0)
             if ages_s:
                 self._send(sender.name, Ages(message.cell, message, ages_s, count))

@@ -46,6 +46,6 @@ class Births:
         return returning
 
     def _bring_back(self, piece: Piece) -> None:
-        primary, table = self._scheduler.primary, self._scheduler.primary.table
-        if table.get(piece.session) is None and table.merge(piece) and table.get(piece.session) is not None:
+        primary = self._scheduler.primary
+        if primary.table.bring_back(piece):
             primary.write([piece])
