@@ -53,11 +53,22 @@ A disk that has only stalled keeps its copy, since it could not delete either, a
 
 A server that runs on a copy in `/dev/shm` now starts a shell that waits on a pipe, and deletes the copy once the server has ended, however that was.
 
+## After a recovery
+
+A recovery has merged a full disk's copy, unless it went on without that server. The record does not say which, so the copy stayed until its last session had expired. But the primary knows.
+When it says that it does not count on a server, it now also says whether it has merged that very process, and its standbys have saved the result. The copy may then go, even in a doubt of another server.
+The server remembers that record's date, so the first rule holds again after a takeover. Nothing is saved: after a restart it needs a primary that has merged the new process.
+
+## Why no fix is possible
+
+Take a full disk whose cell is stopped, or went on without it. One file has an erased reply and a live one. In one history other disks have the live reply, and in the other they have been wiped.
+This server hears the same in both. It has no room to write the live reply anew, so it can only delete the file or keep it. Deleting it loses a saved token in the second history, and keeping it keeps erased text in the first.
+So it keeps the file, serves nothing that is erased, and makes `erase` fail. The promises [assume](../../docs/promises.md#what-is-assumed) that the operator makes room.
+
 ## What is left
 
-While the cell is stopped or in doubt, the copy may be the last, and deleting it would lose saved tokens. After a recovery it is kept too, until its last session has expired. So is a folder from before 0.5.0, which is [left as it is](full-disk-cannot-start.md) until there is room to convert it.
-
-A recovery with no doubt has merged a full disk's copy, unless an operator gave that disk up. So the last condition may be stricter than it need be. The record does not say which of the two happened, and the cost of a mistake is a lost token.
+That argument does not cover a folder from before 0.5.0, which is [left as it is](full-disk-cannot-start.md) until there is room to convert it. It could be deleted once its copy in memory has no session left. That was not built, since the original would go on the word of a conversion that was never saved.
+Nor does it cover a server that restarts after a recovery has merged it. No primary merges it again, so it keeps its copy until that expires.
 
 ## The tests
 

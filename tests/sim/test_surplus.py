@@ -73,15 +73,40 @@ def test_a_full_disk_drops_its_copy_although_it_was_slow_to_hear_that_its_stream
     assert not held_by(sim, "s1") and resumable(sim)
 
 
-def test_a_full_disk_keeps_its_copy_after_a_recovery():
-    sim = running(QUIET)
+@pytest.mark.parametrize("afterwards", ["nothing", "doubt", "takeover"])
+def test_a_full_disk_drops_its_copy_once_a_recovery_has_merged_it(afterwards):
+    sim = running(QUIET, servers=4)
     ask_and_leave(sim)
     fill_disk(sim, "s2")
+    start = sim.faults.kill(sim.machines["s3"])
     sim.faults.inject_into("kill", [sim.machines["s0"], sim.machines["s1"]])()
-    sim.run_for(8)
+    if afterwards != "doubt":
+        start()
+    sim.run_for(12)
+    if afterwards == "takeover":
+        sim.faults.inject("kill")
+        sim.run_for(3)
+    assert held_by(sim, "s2") and bool(sim.record(0).unmerged) == (afterwards == "doubt")
     erase_somebody_else(sim)
     sim.run_for(15)
-    assert held_by(sim, "s2") and resumable(sim)
+    assert not held_by(sim, "s2") and held_by(sim, sim.primary().name)
+
+
+def test_a_full_disk_keeps_a_copy_that_a_recovery_went_on_without():
+    sim = running(QUIET)
+    ask_and_leave(sim)
+    sim.watch.erased.update(sim.primary().node.copies[0].table.sessions)  # the operator will give them up
+    fill_disk(sim, "s2")
+    wake = sim.faults.inject_into("pause", [sim.machines["s2"]])
+    sim.faults.inject_into("wipe", [sim.machines["s0"], sim.machines["s1"]])()
+    sim.run_for(8)
+    sim.call(sim.primary(), lambda: sim.primary().node.recover(0, ["s2"]))
+    sim.run_for(5)
+    assert not sim.record(0).unmerged
+    wake()
+    erase_somebody_else(sim)
+    sim.run_for(15)
+    assert held_by(sim, "s2") and not held_by(sim, sim.primary().name)
 
 
 def test_a_full_disk_keeps_its_copy_while_only_the_primary_has_another():

@@ -448,6 +448,7 @@ class Witness(Message):
     dismisses: bool = False  # it is the primary, and no swap of its own can name the asker before that confirms a write
     damaged: bool = False  # its copy was whole until a write was torn, or a file was spoilt
     holds: bool = False  # any session
+    absorbed: bool = False  # it is the primary, and it and its standbys have saved all that the asker held
 
 
 class Fetch(Message):

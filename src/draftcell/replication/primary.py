@@ -84,6 +84,7 @@ class Primary:
         self.notice = NoticeRank(self.table, self.membership, self.doubt, self.former)
         self.site = Site(context, self)
         self.stand_in = StandIn(context, self)
+        self.absorbed: set[Member] = set()  # the processes whose copies it has merged, and the standbys have saved
         self.released = 0  # the last write that was
         self._context = context
         self._streams = Streams(context, self)
@@ -406,7 +407,11 @@ class Primary:
     def merged(self, member: Member, holdings: peer.Holdings) -> None:
         self._inheritance.merged(member, holdings)
         self.census.merged(member)
-        self.write([], partial(self.former.merged, member.name))
+        self.write([], partial(self._absorb, member))
+
+    def _absorb(self, member: Member) -> None:
+        self.former.merged(member.name)
+        self.absorbed.add(member)
 
     def filled(self) -> None:
         """No follower is told that it has everything until this copy itself does."""

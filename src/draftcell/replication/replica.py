@@ -133,7 +133,8 @@ class Replica:
             if message.offers and isinstance(role, Primary):
                 role.former.offered(sender.name, self.context.clock.time())
             dismisses = isinstance(role, Primary) and not role.may_count_on(sender.name)
-            self.context.send(sender.name, replace(self._testify(message.poll), dismisses=dismisses))
+            absorbed = isinstance(role, Primary) and sender in role.absorbed
+            self.context.send(sender.name, replace(self._testify(message.poll), dismisses=dismisses, absorbed=absorbed))
             if self.election is not None and message.poll > 0:  # so it is no roll call or probe
                 self.election.asked(message, self.context.clock.time())
         elif isinstance(message, Witness) and isinstance(role, Primary):
@@ -144,7 +145,8 @@ class Replica:
             if isinstance(role, Standby) and message.known and message.known.primary == sender:
                 role.dismissed_in = message.known.epoch * message.dismisses
                 if message.dismisses and not message.lost and message.known == self.record and self.spare:
-                    role.drop_surplus(message.known, listed=False)
+                    role.drop_unread(message.known)
+                    role.drop_if_clogged(message.known, message.absorbed)
             self._drop_if_expired(sender, message)
             self.election.witnessed(sender, message)
 

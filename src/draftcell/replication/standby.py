@@ -28,6 +28,7 @@ class Standby:
         self._copy = context.copy
         self._following: Attempt = (0, 0)
         self._seq: int | None = None  # the last write taken; None outside a stream
+        self._absorbed_under: int | None = None  # the date of a record whose primary said that it had this copy
         self._needed = False  # the primary cannot go on without this copy
         self._condition: tuple[float, peer.Condition] | None = None  # as of the write that was sent then
         self._replies: deque[tuple[int, str, peer.FromStandby]] = deque()
@@ -46,8 +47,8 @@ class Standby:
         self._seq, self.in_step = None, False
         self._copy.discard()
 
-    def drop_surplus(self, record: peer.Record, listed: bool) -> None:
-        """Delete what the disk cannot clean, if the cell has all of it. Call it with a running primary's record.
+    def drop_unread(self, record: peer.Record) -> None:
+        """Delete the files that the disk cannot read, if the cell has all of them. Give a running primary's record.
 
         A log that cannot be read may hide the date. A recovery would then have needed this process, or a doubt would.
         """
@@ -55,7 +56,18 @@ class Standby:
         if copy.unread and surplus.supersedes(record, context.me.name, record.dated if dated is None else dated):
             context.log("deleting the files that the disk cannot read, since the cell has all of their text")
             copy.give_up_unread()
-        if not listed and dated is not None and copy.clogged and surplus.supersedes(record, context.me.name, dated):
+
+    def drop_if_clogged(self, record: peer.Record, absorbed: bool) -> None:
+        """Delete a copy that a full disk cannot clean, if the cell has all of it.
+
+        Call it when that record's primary has dismissed this copy, and has said whether it has `absorbed` it.
+        """
+        context = self._context
+        if absorbed:
+            self._absorbed_under = record.dated
+        dates = (dated for dated in (self._copy.in_step_dated, self._absorbed_under) if dated is not None)
+        superseded = absorbed or any(surplus.supersedes(record, context.me.name, dated) for dated in dates)
+        if superseded and self._copy.clogged:
             context.log("deleting its copy, since the disk is too full to drop old text and the cell has all the rest")
             self.discard()
 
@@ -178,7 +190,7 @@ class Standby:
         if write.in_step:
             self.in_step, self._needed = True, False
             if self._copy.unread:
-                self.drop_surplus(write.record, listed=True)
+                self.drop_unread(write.record)
             self._copy.in_step(write.epoch, write.seq)
             table.cleared |= dict.fromkeys(write.cleared, write.clock)
         # A busy cell's primary needs no fresher news of this server than an idle one's gets.

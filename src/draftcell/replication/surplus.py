@@ -15,7 +15,7 @@ def complete(record: Record) -> bool:
 
 
 def supersedes(record: Record, name: str, in_step_dated: int) -> bool:
-    """Whether the cell has all that this server had when it was last in step, under a record with that date.
+    """Whether the cell has all that this server had when it was last in step or merged, under a record of that date.
 
     Each takeover has all of the last primary's tokens. Only a recovery can go on without some, and it changes the date.
     """
