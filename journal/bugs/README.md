@@ -10,7 +10,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | open | `chaos`, in seed 65000179 of the fleet `hub` |
-| [A record lists a paused site disk that lacks shown tokens](paused-site-disk-stays-listed.md) | open | a tester of admission, in seed 207000037 of the fleet `sited` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
@@ -438,4 +437,5 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A real model's grammars need a call that conda-forge's Python lacks](grammars-need-memfd.md) | fixed | [trying Python 3.14](../cheap-turns.md#python-314) |
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
 | [A phone with no drafter lost its request if it moved before admission](notice-is-unknown-after-a-move.md) | fixed | [designing notices](../notices.md#phones-fetch-it) |
+| [A record lists a paused site disk that lacks shown tokens](paused-site-disk-stays-listed.md) | fixed | a tester of admission, in seed 207000037 of the fleet `sited` |
 | [A deposed primary sent one more token](deposed-primary-sent-a-token.md) | fixed | [the nineteenth check of the promises](../promise-checks.md#the-nineteenth-check) |

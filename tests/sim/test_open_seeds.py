@@ -33,8 +33,7 @@ def test_no_session_outlasts_its_retention_in_a_storm_of_changes_of_model():
     assert not run_seed(93000148, only="models").failures
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused-site-disk-stays-listed.md")
-def test_a_record_lists_no_site_disk_that_lacks_shown_tokens():
+def test_a_doubt_may_move_to_a_site_disk_that_stays_listed():
     assert not run_seed(207000037, only="sited").failures
 
 

@@ -275,7 +275,8 @@ class Watch:
         self._early.discard((cell, record.primary))
         for member in self._cluster.running().intersection(record.backers):
             copy = self._cluster.machines[member.name].node_for(cell).copies[cell]
-            early = copy.early or (tuple(record.names) == record.site and copy.in_step_epoch < record.epoch)
+            may_lag = tuple(record.names) == record.site or _doubted_on_site(member, record, before)
+            early = copy.early or (may_lag and copy.in_step_epoch < record.epoch)
             (self._early.add if early else self._early.discard)((cell, member))
         disks = cache(lengths_on_disk)
         doubt = cell, record.dated, record.unmerged
@@ -365,6 +366,17 @@ class Watch:
 
     def _fail(self, what: str) -> None:
         raise ViolationError(f"at {self._cluster.now_s:.3f} s, {what}")
+
+
+def _doubted_on_site(member: Member, record: Record, before: Record | None) -> bool:
+    """Whether that machine of the site has stayed listed from an earlier doubt, and is now itself the one in doubt.
+
+    It may lack what the server of the earlier doubt has brought. No primary can take its copy for whole, since the
+    doubt ends only with a census of every other server, and each ack still needs it to have saved that reply.
+    """
+    if before is None or not before.unmerged:
+        return False
+    return member in record.on_site and member in before.members and member.name in record.unmerged
 
 
 def lengths_on_disk(machine: Machine, cell: int) -> Lengths:
