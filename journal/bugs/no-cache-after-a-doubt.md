@@ -38,10 +38,16 @@ Two other ways were weighed, and not built. Keeping a whole context for every ph
 It costs about five bytes in an `Admit` and eight in a `Resume`, where there is a cache. In the test, a reply that needs four fifths of the cache now keeps all four newcomers out.
 A shared prefix counts once for each waiting reply, so a crowd of those keeps more than it needs.
 
+## An app that has restarted
+
+It [has the size on disk](../remembered-replies.md), and gives it in its first resume. But it cannot vouch, so it goes on with a plain ask, and the room lapsed after 5 s. The cell now remembers that size for as long as the phone repeats the same request (`KeptSeats._expect`). Neither client changed.
+Keeping room for every plain ask that waits in a doubt was simpler, but any request with a fixed seed would then keep newcomers out.
+
 ## What is left
 
-Phones of 0.5.0 do not know the size, so the limit of 45% still holds for them. A restarted app now [has it on disk](../remembered-replies.md), but goes on as a plain ask in a doubt, and so keeps no room. A phone that first asks after newcomers have filled the cache can also wait.
+Phones of 0.5.0 do not know the size, so the limit of 45% still holds for them. That is a choice: a whole context for each would shut the cell for as long as a server stays dead.
+A phone that first asks after newcomers have filled the cache can also wait, as can an app that has restarted if the primary changes meanwhile. No text is lost in any of these.
 
 ## The tests
 
-The last four in `tests/sim/test_late_waiting.py`, and a script in `tests/vectors/vouching.json`. The case of a phone that does not say is expected to fail.
+The last four in `tests/sim/test_late_waiting.py`, the last in `tests/sim/test_restarted_apps.py`, and a script in `tests/vectors/vouching.json`. The case of a phone that does not say is expected to fail.

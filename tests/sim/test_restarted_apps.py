@@ -7,7 +7,8 @@ from sim.test_forgotten_epoch import set_dates
 from sim.test_moves_between_cells import fleet
 from sim.test_scripted_histories import SESSION, History
 from sim.test_trails import backup, restore, visit
-from simulated import LONG
+from simulated import LONG, flowing
+from simulated import fleet as with_caches
 
 from draftcell.client.phone import NoDrafter, Phone
 from draftcell.client.session import Listener
@@ -79,3 +80,23 @@ def test_when_wrong_dates_favour_a_forgotten_copy_of_another_text(storage):
     sim.watch.excuse(SESSION)  # it knows one length for each session, and both texts were shown
     history.recover()
     assert App(sim, 0, storage).read_and_exit(4)[: len(shown)] == shown
+
+
+@pytest.mark.parametrize("remembers", [True, False])
+def test_a_cell_in_doubt_keeps_room_for_a_reply_that_only_the_missing_server_has(remembers):
+    newcomers = {"count": 4, "prompt_bytes": 400, "reply_tokens": 1000, "join_s": 18}
+    sim = with_caches({"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 0.1, "cache_tokens": 4000}, newcomers)
+    sim.run_for(3)
+    storage = Storage()
+    shown = App(sim, 0, storage).read_and_exit()
+    starts = [sim.faults.inject("kill", machine) for machine in sim.machines.values()]
+    for name, start in zip(("s0", "s1"), starts, strict=False):
+        sim.faults.inject("wipe", sim.machines[name])()
+        start()
+    app = App(sim, 0, storage if remembers else None)
+    session = app.phone.ask(LONG, app)
+    sim.run_to(20)
+    assert sim.record(0).unmerged and bool(flowing(sim)) != remembers
+    starts[2]()
+    sim.run_for(5)
+    assert (len(session.shown) > len(shown)) == remembers

@@ -1,5 +1,7 @@
 """The seats that a new primary keeps for the last one's phones, and those kept for replies that wait in doubt."""
 
+from typing import NamedTuple
+
 from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.usher import Usher
 from draftcell.protocol.engines import NOBODY
@@ -11,14 +13,23 @@ from draftcell.replication.timing import LIVE_S
 from draftcell.sessions.session import Session
 
 
+class Missing(NamedTuple):
+    """A reply that only the server in doubt may have."""
+
+    session: bytes
+    room: int  # in a cache, as its phone said, or 0
+    until: float
+
+
 class KeptSeats(Clerk):
-    """Owns the recent sessions that got no such seat."""
+    """Owns the recent sessions that got no such seat, and the sizes of the missing replies that phones wait for."""
 
     def __init__(self, desk: Desk, usher: Usher) -> None:
         super().__init__(desk)
         self._usher = usher
         self._reserves = desk.scheduler.controller.reserves
         self._left_out: dict[str, bytes] = {}  # the recent sessions that it could inherit no seat for, by phone
+        self._missing: dict[str, Missing] = {}  # by phone, the last to ask at the end
 
     def inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
@@ -71,9 +82,8 @@ class KeptSeats(Clerk):
     def keep_room(self, phone: str, resume: Resume, now: float) -> None:
         """A reply that waits in doubt keeps its seat and cache while its phone asks, or newcomers would take them."""
         seats, placement, session = self._seats, self._scheduler.placement, self._table.owned(phone, resume.session)
-        if session is None and resume.position:  # only the missing server may have it
-            self._admission.expect(phone, until := now + PROMISED_RESUME_S)
-            self._prefill.budget.expect(phone, self._scheduler.verifier.context_tokens, until, resume.room)
+        if session is None:
+            self._expect(phone, resume, now)
         if session is None or session.finish or session.left or not session.tokens:
             return
         if phone not in seats.by_phone:
@@ -86,6 +96,25 @@ class KeptSeats(Clerk):
         if seat.session is None and placement.holds(seat.number, session):
             seat.until, seat.guessed = seats.served_s + SEAT_KEPT_S, False
             placement.claim(seat.number)
+
+    def _expect(self, phone: str, resume: Resume, now: float) -> None:
+        """Keep room for a reply that only the missing server may have.
+
+        A restarted app names its reply once. It cannot vouch, so it then repeats the plain request, which has no size.
+        """
+        before = self._missing.pop(phone, None)
+        if resume.position:
+            room = resume.room
+        elif before is not None and before.session == resume.session and now < before.until:
+            room = before.room
+        else:
+            return
+        until = now + PROMISED_RESUME_S
+        self._missing[phone] = Missing(resume.session, room, until)
+        while (first := next(iter(self._missing))) != phone and self._missing[first].until < now:
+            del self._missing[first]
+        self._admission.expect(phone, until)
+        self._prefill.budget.expect(phone, self._scheduler.verifier.context_tokens, until, room)
 
     def free_unclaimed(self, phone: str, now: float) -> None:
         """For a phone that resumes, if it would get no seat. Those who were coming back have had their 5 s, or else
