@@ -48,6 +48,8 @@ Once they have served, a note that comes later cannot be applied, since it would
 
 For the third, 0.4.0 saved an erasure as a second of one clock. A folder on unrelated lines has the same bytes whether its session began before that or after. Deleting it loses a saved reply in the second history, and no wait brings the order.
 
+So the promises [assume](../../docs/promises.md#what-is-assumed) that such a cell is put back under a new id, and that the last erasures of 0.4.0 are repeated.
+
 ## The tests
 
 `tests/sim/test_outlasting.py` shows the first two, and the second is expected to fail. The model counts the third among its excuses.

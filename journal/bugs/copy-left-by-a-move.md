@@ -52,6 +52,8 @@ It would buy nothing with a deterministic engine, which the promises require: th
 
 A copy that 0.5.0 left is the same, byte for byte, as one whose rider went home, so the same two histories apply.
 
+The promises therefore [assume](../../docs/promises.md#what-is-assumed) a deterministic engine, or a phone that remembers its reply.
+
 ## Left to try
 
 A review found that the argument does not cover all that is left. The two histories need a silent cell. While the reply's cell answers, the search with a time limit would find it, and only its cost speaks against that.

@@ -24,6 +24,19 @@ The architecture page and the list of promises now say what holds: a deposed pri
 
 Dropping acks after a long pause would only make the case rarer, and would withhold saved tokens from riders who have yet to reach the successor.
 
+## Why the stronger sentence cannot be kept
+
+Take a primary whose last instruction before `send` has run. In one history the next runs at once, and the ack is owed. In the other the process is frozen there for a minute, and the cell must have a successor within 5 s.
+The process cannot tell the two apart, since it runs no instruction in between. The successor cannot wait for it, since a frozen server looks like a dead one.
+
+| Option | Why it does not restore the sentence |
+| --- | --- |
+| A lease, which the primary checks before each ack | The pause can fall between the check and the `send`, or the bytes can lie in the kernel's buffer. |
+| Phones ignore an ack from an older epoch | The ack is still sent, and a phone that has not met the successor cannot know. The others would only throw away tokens that are saved. |
+| The successor cuts the old primary's power or network first | It works, but needs a device that can be reached during the very cut that caused the failover. |
+
+What a rider needs is that no ack is ever taken back, and the weaker sentence gives that with no assumption about time.
+
 ## What it cost
 
 Nothing.

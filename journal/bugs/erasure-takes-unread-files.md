@@ -35,6 +35,7 @@ They also stay if an earlier start had failed to read them, since that process m
 
 That cost is left where the cell was recovered without the file. Take two folders of format 3 whose log cannot be read. In one it has only the erased rider's text. In the other it has the last copy of another rider's reply, and reads will work again in ten minutes.
 Names, sizes and errors are the same. To delete or overwrite any of it within the minute loses a saved token in the second, and to leave it keeps erased text in the first. So the server waits, serves none of it, and makes `erase` fail.
+The promises [assume](../../docs/promises.md#what-is-assumed) that the operator replaces such a disk.
 
 A format with a key for each rider could destroy the key alone. It would not help the folders that exist, and the file of keys would meet the same choice.
 

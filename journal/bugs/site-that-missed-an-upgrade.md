@@ -38,6 +38,12 @@ In one run with real servers of 0.5.0, that exited with 0, and left the text in 
 
 A site that is also cut off hears no greeting, and serves as any cut-off site does. If most of a cell's candidates miss an upgrade, they go on serving too, since to them the others are the mistake. In each case `upgrade` and `erase` name the servers, and do not exit with 0.
 
+## Why no fix is possible
+
+A site of 0.6.0 runs code that has been released. Take one history in which its backhaul is cut, and one in which the fleet was upgraded and a rider erased. In both it reads nothing that it will accept from the store or another server, and in the first it must serve.
+A later release could reach it only by passing for 0.6.0, which would put servers of two releases into one cell, or by holding the operator's credential for its admin port.
+For a site of any release that is also cut off, the two histories are the same to the last byte. So the promises [assume](../../docs/promises.md#what-is-assumed) that the operator upgrades or stops each server that `upgrade` names.
+
 ## The tests
 
 The last three of `tests/sim/test_other_release.py`.
