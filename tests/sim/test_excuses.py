@@ -276,6 +276,61 @@ def test_an_erasure_may_not_take_a_reply_that_its_primary_could_show_to_be_later
     assert verdict != "excused" or sim.excused[Excuse.ERASURE_WON]
 
 
+def after_an_unheard_erasure(before_s):
+    sim = running(*({"cell": cell, "count": 1, "reply_tokens": 10, "think_s": 1000} for cell in (0, 1)), for_s=0)
+    Custody(sim, sound=True)
+    sim.run_for(3)
+    heal = sim.faults.inject("etcd_down")
+    sim.erasures.begin("probe", ERASURE)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = sim.world.now - before_s
+    return sim, heal
+
+
+def close_behind_it(sim):
+    """The reply will be 8 s old when the erasure is 13 s old."""
+    sim.store.leases[ERASURE] = sim.world.now - 5
+    (probe := Probe(sim)).ask(SHORT)
+    probe.finish()
+    sim.run_for(5)
+
+
+def after_a_standby_has_restarted(sim):
+    sim.faults.inject("kill", sim.machines["s2"])()
+    sim.run_for(3)
+    (probe := Probe(sim)).ask(SHORT)
+    probe.finish()
+
+
+def moved_away_and_back(sim):
+    Probe(sim).ask(LONG)
+    for cell in 1, 0:
+        Probe(sim, cell=cell).resume(LONG, 0, from_cell=1 - cell)
+        sim.run_for(1)
+
+
+def finished_before_its_primary_died(sim):
+    (probe := Probe(sim)).ask(SHORT)
+    probe.finish()
+    sim.run_for(9)
+    sim.faults.inject("kill")()
+
+
+@pytest.mark.parametrize("sparing", [True, False])
+@pytest.mark.parametrize(
+    "script",
+    [close_behind_it, after_a_standby_has_restarted, moved_away_and_back, finished_before_its_primary_died],
+)
+def test_nor_one_whose_age_that_primary_was_sure_to_have_been_told(script, sparing, monkeypatch):
+    sim, heal = after_an_unheard_erasure(before_s=100)
+    if not sparing:
+        monkeypatch.setattr(Births, "spare", lambda *_: False)
+    script(sim)
+    heal()
+    with nullcontext() if sparing else found(Harm.LOST):
+        sim.run_for(10)
+
+
 def test_only_the_time_that_a_deposed_primary_counted_alone_is_not_owed():
     sim, _ = in_custody()
     sim.run_for(4)

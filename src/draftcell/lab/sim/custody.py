@@ -242,7 +242,7 @@ class Custody:
         what = f"{machine} serves cell {cell} in epoch {epoch}"
         tokens = f"of the {debt.length} acknowledged tokens of {session.hex()}"
         if session in trial.erased and not (epoch == debt.epoch and trial.erasures.unheard(machine, cell, session)):
-            if self._later.wrongly_taken(cell, epoch, session):
+            if self._later.wrongly_taken(machine, cell, epoch, session):
                 trial.fail(Harm.LOST, f"{what} without {session.hex()}, which plainly began after its rider's erasure")
             if not any(session in erasure.earlier for erasure in trial.erasures):
                 trial.excused[Excuse.ERASURE_WON].add(session)

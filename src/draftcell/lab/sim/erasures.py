@@ -19,7 +19,6 @@ class Erasure:
         self.phone = phone
         self.sessions = {bytes.fromhex(row["session"]) for row in admitted}  # which it must take
         self.earlier = earlier  # all that any server had been asked for
-        self.running = cluster.running()  # as it began. A later process may have the erasure without its age.
         self.done = False
         self._store = cluster.store
         self.packed = packed
