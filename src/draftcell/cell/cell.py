@@ -32,7 +32,8 @@ from draftcell.protocol.limits import (
 from draftcell.protocol.peer import Condition, Member
 from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Resume, Status, encode, encode_status, sealing_key
 from draftcell.replication.context import Context
-from draftcell.replication.primary import Occupant, Primary
+from draftcell.replication.core import Occupant
+from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.erasures import owner

@@ -4,26 +4,40 @@ Each of those that can expire a session waits for a write to be confirmed, so a 
 """
 
 from collections.abc import Callable, Collection, Iterable
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Lines, Waits
 from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.context import Context
+from draftcell.replication.core import PrimaryCore
 from draftcell.replication.timing import HEARTBEAT_S
 from draftcell.sessions import lines
 from draftcell.sessions.session import Session
 from draftcell.sessions.waits import standing
 
-if TYPE_CHECKING:
-    from draftcell.replication.primary import Primary
+
+class _Doubt(Protocol):
+    def drop_short(self) -> None: ...
+
+
+class _Primary(PrimaryCore, Protocol):
+    @property
+    def doubt(self) -> _Doubt: ...
+
+    @property
+    def edition(self) -> int: ...
+
+    def begin_line(self) -> None: ...
+
+    def restart_catch_ups(self) -> None: ...
 
 
 class Ageing:
     """Owns the timing of the cell's seconds."""
 
-    def __init__(self, context: Context, primary: "Primary") -> None:
+    def __init__(self, context: Context, primary: _Primary) -> None:
         self.closing = False  # it knows of sessions that are too old to serve, and is about to drop them
         self._context = context
         self._primary = primary

@@ -15,14 +15,16 @@ Stamps change while a session waits, so in the end it is their ranks that tell t
 """
 
 from math import inf
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Found, Piece, PreVote, Progress, Record, Removal, Wait, Witness
 from draftcell.protocol.phone import Resume
+from draftcell.replication.ageing import Ageing
 from draftcell.replication.context import Context
+from draftcell.replication.core import PrimaryCore
 from draftcell.replication.holders import holders
 from draftcell.replication.inheritance import run_out
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
@@ -31,18 +33,36 @@ from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 from draftcell.sessions.waits import Sought
 
-if TYPE_CHECKING:
-    from draftcell.replication.primary import Primary
-
 WAITS_A_PHONE = 8
 MOST_WAITS = 8 * MAX_SEATS
 NEWCOMERS_PART = 1 / 2
 
 
+class _Notice(Protocol):
+    lapsed: tuple[str, ...]
+
+
+class _Outsiders(Protocol):
+    @property
+    def with_notice(self) -> list[str]: ...
+
+    def unheard(self) -> list[str]: ...
+
+
+class _Primary(PrimaryCore, Protocol):
+    ageing: Ageing
+
+    @property
+    def notice(self) -> _Notice: ...
+
+    @property
+    def outsiders(self) -> _Outsiders: ...
+
+
 class Doubt:
     """Owns one primary's doubt, from the census that left a server out to the one that has them all."""
 
-    def __init__(self, context: Context, primary: "Primary", record: Record) -> None:
+    def __init__(self, context: Context, primary: _Primary, record: Record) -> None:
         self.missing = record.unmerged
         self.found = record.found
         self.returned_at: float | None = None  # since when the missing server has been answering

@@ -7,27 +7,32 @@ Once the line has been served for the whole retention, any such text has expired
 """
 
 from math import inf
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from draftcell.protocol.peer import PreVote, Wait, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
+from draftcell.replication.core import PrimaryCore
+from draftcell.replication.doubt import Doubt
 from draftcell.replication.holders import accounted_for
+from draftcell.replication.notice import NoticeRank
 from draftcell.replication.timing import ANSWER_S, AUDIT_S, GIVE_UP_S
 from draftcell.sessions.lines import second_of
 from draftcell.sessions.session import Session
 from draftcell.sessions.waits import gone_before
 
-if TYPE_CHECKING:
-    from draftcell.replication.primary import Primary
-
 ASKED_AT_ONCE = 8  # since each costs a handshake
+
+
+class _Primary(PrimaryCore, Protocol):
+    doubt: Doubt
+    notice: NoticeRank
 
 
 class Outsiders:
     """Owns which of them one primary has heard. None is asked until a phone or the notice needs that."""
 
-    def __init__(self, context: Context, primary: "Primary") -> None:
+    def __init__(self, context: Context, primary: _Primary) -> None:
         self._context = context
         self._primary = primary
         self._asked_at: dict[str, float] = {}

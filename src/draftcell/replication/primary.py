@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable, Collection
 from functools import partial
 from math import inf
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,6 +19,7 @@ from draftcell.replication.catch_up import Adopted
 from draftcell.replication.census import Census
 from draftcell.replication.claims import Claim, lacking
 from draftcell.replication.context import LEFT_BEHIND, Context
+from draftcell.replication.core import Occupant
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.follower import Stage
 from draftcell.replication.holders import Former
@@ -43,21 +44,6 @@ class Held(NamedTuple):
     release: Callable[[], object] | None
     pieces: list[Piece]
     barred: Collection[Member]
-
-
-class Occupant(Protocol):
-    """What serves the phones during a primary's epoch."""
-
-    open: bool  # it answers phones
-
-    def adopted(self, adopted: Adopted, now: float) -> None:
-        """These came from another server's copy, and may have changed sessions that are being served."""
-
-    def flush(self) -> None:
-        """Write whatever is waiting."""
-
-    def touch_seated(self, mark: int) -> None:
-        """The mark is about to rise to that stamp, so touch every session that must stay."""
 
 
 Serve = Callable[["Primary"], Occupant]

@@ -10,22 +10,25 @@ The record names the two machines. Each can be fenced only by the other, so ever
 """
 
 from math import inf
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from draftcell.protocol.peer import Member
 from draftcell.replication import quorum
 from draftcell.replication.context import Context
+from draftcell.replication.core import PrimaryCore
+from draftcell.replication.doubt import Doubt
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 
-if TYPE_CHECKING:
-    from draftcell.replication.primary import Primary
+
+class _Primary(PrimaryCore, Protocol):
+    doubt: Doubt
 
 
 class Site:
     """One primary's view of the site that its records name. With none, it restricts nothing."""
 
-    def __init__(self, context: Context, primary: "Primary") -> None:
+    def __init__(self, context: Context, primary: _Primary) -> None:
         self._context = context
         self._primary = primary
 

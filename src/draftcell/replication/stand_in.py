@@ -4,16 +4,15 @@ Every write to that standby names the stand-in, or none. A standby that has ever
 took. So acks may skip it only while every write since one that it confirmed has named the same stand-in.
 """
 
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Confirm, Member, Record
 from draftcell.replication.context import Context
+from draftcell.replication.core import PrimaryCore
 from draftcell.replication.follower import Follower
-
-if TYPE_CHECKING:
-    from draftcell.replication.primary import Primary
+from draftcell.replication.site import Site
 
 
 class Offer(NamedTuple):
@@ -21,10 +20,14 @@ class Offer(NamedTuple):
     reserve: Member
 
 
+class _Primary(PrimaryCore, Protocol):
+    site: Site
+
+
 class StandIn:
     """Owns what one primary has asked its standbys to agree to."""
 
-    def __init__(self, context: Context, primary: "Primary") -> None:
+    def __init__(self, context: Context, primary: _Primary) -> None:
         self._context = context
         self._primary = primary
         self._offer: Offer | None = None

@@ -12,27 +12,48 @@ session whole, and counts its confirmations **early**. Until it has the rest, th
 
 from functools import partial
 from math import inf
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Piece, Record
+from draftcell.replication.ageing import Ageing
 from draftcell.replication.catch_up import Adopted, CatchUp
 from draftcell.replication.context import Context
+from draftcell.replication.core import PrimaryCore
+from draftcell.replication.doubt import Doubt
 from draftcell.replication.enquiry import latecomers
 from draftcell.replication.follower import Follower, Stage
+from draftcell.replication.stand_in import StandIn
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, LIVE_S
 from draftcell.sessions import lines, other_texts, waits
 
-if TYPE_CHECKING:
-    from draftcell.replication.primary import Primary
-
 UNHURRIED_S = 0.7 * HEARTBEAT_S  # so that with the wait for a tick, the reserve hears as often as from an idle cell
+
+
+class _Primary(PrimaryCore, Protocol):
+    ageing: Ageing
+    doubt: Doubt
+    stand_in: StandIn
+
+    def held_s(self, now: float) -> float: ...
+
+    def held_pieces(self) -> list[Piece]: ...
+
+    def defend(self, pieces: list[Piece]) -> None: ...
+
+    def adopted(self, adopted: Adopted) -> None: ...
+
+    def merged(self, member: Member, holdings: peer.Holdings) -> None: ...
+
+    def filled(self) -> None: ...
+
+    def release(self) -> None: ...
 
 
 class Streams:
     """Owns the numbering of the writes, and each follower's stage."""
 
-    def __init__(self, context: Context, primary: "Primary") -> None:
+    def __init__(self, context: Context, primary: _Primary) -> None:
         self.seq = 0  # of the last write
         self.heard_at = context.clock.time()  # from any follower
         self._context = context
