@@ -39,7 +39,7 @@ FOUND = (
 MISSING = f"HTTP/1.1 404 Not Found\r\n{FOR_PAGES}", b"there is no such file: find the station again\n"
 
 
-class Held(NamedTuple):
+class LoadedFile(NamedTuple):
     file: File
     plain: bytes
     zipped: bytes | None
@@ -59,18 +59,18 @@ def check_file(path: Path, whole: bool = False) -> bytes:
     return data
 
 
-def hold(name: str, source: Path | bytes) -> Held:
+def hold(name: str, source: Path | bytes) -> LoadedFile:
     """A copy in memory, so that the operator may write over the file. This takes time, but not the GIL."""
     data = source if isinstance(source, bytes) else check_file(source, whole=True)
     zipped = gzip.compress(data, 6, mtime=0) if name.endswith(".json") else None
-    return Held(File(sha256(data).hexdigest(), len(data)), data, zipped)
+    return LoadedFile(File(sha256(data).hexdigest(), len(data)), data, zipped)
 
 
 class Downloads:
     """Owns the files, and the one rate that all their downloads share by turns."""
 
     def __init__(self) -> None:
-        self.files: Mapping[str, Held] = {}  # by SHA-256
+        self.files: Mapping[str, LoadedFile] = {}  # by SHA-256
         self.bytes_s = 1.0
         self._free_at = 0.0
 

@@ -23,7 +23,7 @@ from draftcell.net.tls import renew, server_context
 from draftcell.net.websocket import listen
 from draftcell.ports import Link
 from draftcell.server.front import wire
-from draftcell.server.front.downloads import Downloads, Held, hold
+from draftcell.server.front.downloads import Downloads, LoadedFile, hold
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 
 PR_SET_PDEATHSIG = 1
@@ -84,7 +84,7 @@ class PhoneLinks(ServerEnd):
         self._opened = 0
         self._options: Options
         self._downloads = Downloads()
-        self._texts: dict[str, Held] = {}
+        self._texts: dict[str, LoadedFile] = {}
         self._listener: asyncio.Server | None = None
         self._configuring: asyncio.Task[None] | None = None  # the server waits for each answer
 
