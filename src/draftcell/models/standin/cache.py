@@ -29,7 +29,7 @@ def parts(session: bytes, request: Request) -> tuple[Part, ...]:
 
 
 @dataclass(slots=True)
-class Held:
+class CachedSequence:
     tokens: int = 0
     request: Request | None = None  # a session's, so that it is not cut up again
     before: Sequence[Part] = ()
@@ -41,7 +41,7 @@ class CountingCache:
 
     def __init__(self) -> None:
         self.tokens = 0
-        self._held = defaultdict[bytes, Held](Held)
+        self._held = defaultdict[bytes, CachedSequence](CachedSequence)
 
     def run(self, job: Job, check: Callable[[Job], Verdict]) -> Verdict:
         """Raises unless all that comes before the job's tokens is held, and the whole text if it is checked."""
@@ -63,4 +63,4 @@ class CountingCache:
         return verdict
 
     def drop(self, key: bytes) -> None:
-        self.tokens -= self._held.pop(key, Held()).tokens
+        self.tokens -= self._held.pop(key, CachedSequence()).tokens
