@@ -19,7 +19,7 @@ LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
 REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
 
 
-class Held(NamedTuple):
+class HeldReading(NamedTuple):
     sums: bytes
     until: float
     done: Callable[[], object]
@@ -38,7 +38,7 @@ class ErasureStore(Records):
         self._store = store
         self._clock = clock
         self._phase = phase
-        self._held: list[Held] = []
+        self._held: list[HeldReading] = []
         self._sums: bytes | None = None  # the store's, until it has been found to agree or has refused a write
         self._last_sums = b""
         self._listed: set[bytes] = set()  # sums whose parts have been read, in case a key was deleted by hand
@@ -52,7 +52,7 @@ class ErasureStore(Records):
             self._erasures.add(erasures_in_record(cell, reading.value))
             now, self._sums = self._clock.time(), reading.erasure_sums
             self._last_sums, self.failing = self._sums, False
-            self._held.append(Held(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
+            self._held.append(HeldReading(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
             self.tick(now)
 
         def unanswered(reason: str) -> None:
