@@ -37,7 +37,7 @@ from draftcell.sessions import lines, other_texts
 MOST_HELD_HEARTBEATS = 100
 
 
-class Held(NamedTuple):
+class HeldWrite(NamedTuple):
     seq: int
     sent_at: float
     written: int
@@ -82,7 +82,7 @@ class Primary:
         self._retention = record.retention
         self._wrote_at = self._reviewed_at = -inf
         self._relisted_seq = 0
-        self._held: deque[Held] = deque()
+        self._held: deque[HeldWrite] = deque()
         self._listed = dict.fromkeys(record.standbys, now)  # each with when it was listed
         self._skipped: list[str] = []
         self._barred: Collection[Member] = ()  # by the newest released write
@@ -199,7 +199,7 @@ class Primary:
         if release is not None and (piece := self._copy.unsaved(pieces)):
             raise BrokenPromiseError(f"session {piece.session.hex()} has left the table, so its tokens were not saved")
         if release is not None or len(self._held) < MOST_HELD_HEARTBEATS:
-            self._held.append(Held(self._streams.seq, now, written, release, pieces, barred))
+            self._held.append(HeldWrite(self._streams.seq, now, written, release, pieces, barred))
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
