@@ -12,7 +12,7 @@ from draftcell.errors import UserError
 from draftcell.guess.tokens import encoder, end_tokens
 from draftcell.jsonlines import read_lines
 from draftcell.models.base import Guesses, RankedDrafter
-from draftcell.models.standin.recording import END_ID, Line
+from draftcell.models.standin.recording import END_ID, RecordedReply
 from draftcell.models.text import ChatMessage, Text
 from draftcell.protocol.limits import MAX_REPLY_TOKENS
 from draftcell.protocol.phone import Request
@@ -50,14 +50,14 @@ class Recorder:
     def ids(self, tokens: Sequence[int]) -> list[int]:
         return [self._ids.get(token, token) for token in tokens]
 
-    async def lines(self, exchanges: list[Exchange]) -> list[Line]:
+    async def lines(self, exchanges: list[Exchange]) -> list[RecordedReply]:
         """With no drafter, every guess is that the reply ends, with no confidence."""
         lines = []
         for first in range(0, len(exchanges), DRAFTERS):
             lines += await asyncio.gather(*map(self._line, exchanges[first : first + DRAFTERS]))
         return lines
 
-    async def _line(self, exchange: Exchange) -> Line:
+    async def _line(self, exchange: Exchange) -> RecordedReply:
         drafter, reply = self._new_drafter and self._new_drafter(), exchange.reply
         steps = [
             await _guess(drafter, exchange.request, reply[:position]) if drafter else [(self.end, 0.0)]
@@ -65,7 +65,7 @@ class Recorder:
         ]
         guesses = [self.ids([token for token, _ in step]) for step in steps]
         confidences = [[round(chance, 3) for _, chance in step] for step in steps]
-        return Line(self.ids(exchange.prompt), self.ids(reply), guesses, confidences)
+        return RecordedReply(self.ids(exchange.prompt), self.ids(reply), guesses, confidences)
 
 
 async def record_samples(path: Path, system: str, text: Text, recorder: Recorder, folder: Path) -> tuple[str, str]:

@@ -17,7 +17,7 @@ END_ID = 2
 EXAMPLE = '{"prompt": [1, 9], "reply": [7, 2], "guesses": [[7, 8], [5, 2]], "confidences": [[0.6, 0.1], [0.4, 0.3]]}'
 
 
-class Line(Struct, frozen=True, gc=False):
+class RecordedReply(Struct, frozen=True, gc=False):
     prompt: list[Count]
     reply: Annotated[list[Count], Meta(min_length=1, max_length=MAX_REPLY_TOKENS)]
     guesses: list[Annotated[list[Count], Meta(min_length=1)]]  # for each position of the reply
@@ -37,7 +37,7 @@ class Line(Struct, frozen=True, gc=False):
 class Recording:
     """Lines that have the same prompt all give the first one's reply, since a target has only one."""
 
-    def __init__(self, lines: Sequence[Line]) -> None:
+    def __init__(self, lines: Sequence[RecordedReply]) -> None:
         self.prompts = [" ".join(map(str, line.prompt)) for line in lines]
         self.lines = dict(zip(reversed(self.prompts), reversed(lines), strict=True))
         self.max_tokens = max(len(line.reply) for line in lines)
@@ -49,7 +49,7 @@ class Recording:
 
 @cache
 def load_recording(path: str) -> Recording:
-    return Recording(list(read_lines(Path(path), Line, EXAMPLE)))
+    return Recording(list(read_lines(Path(path), RecordedReply, EXAMPLE)))
 
 
 class Ids(Words):
