@@ -77,9 +77,9 @@ class Owner(Protocol):
 
     def answered(self, message: Answer, by_primary: bool) -> None: ...
 
-    def offered(self, line: "Line", texts: Prefixes | Posted) -> None: ...
+    def offered(self, line: "ServerLink", texts: Prefixes | Posted) -> None: ...
 
-    def greet(self, line: "Line", give_up: Callable[[str], object]) -> None:
+    def greet(self, line: "ServerLink", give_up: Callable[[str], object]) -> None:
         """Send the hello for a new link, now or once there is a token. If none can be had, give the link up."""
 
     def denied(self, reason: str, by_primary: bool) -> None:
@@ -88,7 +88,7 @@ class Owner(Protocol):
     def tick(self, now: float) -> None: ...
 
 
-class Line:
+class ServerLink:
     """One link, and what was last heard on it."""
 
     def __init__(self, links: "Links", network: Network, url: str, clock: Clock) -> None:
@@ -127,7 +127,7 @@ class Links:
     """Owns which link is the primary's, and when each other server may next be dialled."""
 
     def __init__(self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: Owner) -> None:
-        self.primary: Line | None = None
+        self.primary: ServerLink | None = None
         self.epoch = 0  # the primary's
         self.known_epoch = 0  # the newest on any open link, when one last spoke
         self.padding = self.packed_ms = 0
@@ -145,14 +145,14 @@ class Links:
         self._members = self._seeds
         secure = is_encrypted(self._seeds[0])
         self._handshake_s, self._spread_s = (TLS_HANDSHAKE_S, TLS_SPREAD_S) if secure else (HANDSHAKE_S, 0.0)
-        self._lines: dict[str, Line] = {}
-        self._aside: dict[str, Line] = {}
-        self._beside: Line | None = None  # still opening
+        self._lines: dict[str, ServerLink] = {}
+        self._aside: dict[str, ServerLink] = {}
+        self._beside: ServerLink | None = None  # still opening
         self._beside_at = 0.0  # none is dialled before this
         self._unproven = False  # the primary link was taken back, and may carry nothing up until TCP next retries
         self._heard_at = 0.0  # on any link
         self._lookout = Lookout()
-        self._last_primary: Line | None = None
+        self._last_primary: ServerLink | None = None
         self._redial_at: dict[str, float] = {}
         self._unreached: Counter[str] = Counter()  # dials in a row that were not accepted in time
         self._failed: set[str] = set()  # dials, since any server was heard
@@ -203,7 +203,7 @@ class Links:
             self._dial_next()
 
     @property
-    def ungreeted(self) -> list[Line]:
+    def ungreeted(self) -> list[ServerLink]:
         return [line for line in self._all() if not (line.greeted or self._stopped)]
 
     def prefixes(self, held: Prefixes) -> Prefixes | None:
@@ -215,10 +215,10 @@ class Links:
         known = held, NO_PREFIXES, *(line.prefixes for line in self._all())
         return next((prefixes for prefixes in known if prefixes.version == version), None)
 
-    def holds(self, line: Line) -> bool:
+    def holds(self, line: ServerLink) -> bool:
         return not self._stopped and line in self._all()
 
-    def _all(self) -> list[Line]:
+    def _all(self) -> list[ServerLink]:
         return [*self._lines.values(), *self._aside.values(), *filter(None, [self._beside])]
 
     def follow_move(self, last: "Links") -> None:
@@ -248,7 +248,7 @@ class Links:
             line.unheard = True
             self._clock.call_at(now + QUIET_S, partial(self._ask_for_echo, line))
 
-    def _ask_for_echo(self, line: Line) -> None:
+    def _ask_for_echo(self, line: ServerLink) -> None:
         if line.unheard and self.holds(line):
             line.link.send(ECHO)
 
@@ -276,7 +276,7 @@ class Links:
 
     # What comes down a link.
 
-    def received(self, line: Line, data: bytes) -> None:
+    def received(self, line: ServerLink, data: bytes) -> None:
         if self._stopped or (line.unheard and data == line.heartbeat):
             return
         line.heard_at = now = self._clock.time()
@@ -314,7 +314,7 @@ class Links:
 
     # A radio that may have dropped out: links that are beside or aside.
 
-    def _heard_again(self, line: Line) -> None:
+    def _heard_again(self, line: ServerLink) -> None:
         if line is self._beside:
             self._beside = None
             for old in [old for old in self._lines.values() if old.heard_at < line.dialled_at or old.url == line.url]:
@@ -332,7 +332,7 @@ class Links:
         elif line is self.primary and not (self._unproven or 0 < self.asking_bytes <= LONG_ASK_BYTES):
             self._drop_beside()
 
-    def _set_aside(self, line: Line, redial_s: float) -> None:
+    def _set_aside(self, line: ServerLink, redial_s: float) -> None:
         """A relay that is not in use would pass for the primary when it is heard again, and end the fresh dial."""
         if line.status is None or (self._uploading if line is self._last_primary else line.relayed):
             line.link.close()
@@ -344,7 +344,7 @@ class Links:
         if self._beside is not None:
             self._discard(self._beside)
 
-    def _discard(self, line: Line) -> bool:
+    def _discard(self, line: ServerLink) -> bool:
         """Close a link that is beside or aside, whose end is no news. False if it is neither."""
         if line is self._beside:
             self._beside, self._beside_at = None, line.dialled_at + REDIAL_LIKELIEST_S
@@ -378,13 +378,13 @@ class Links:
         elif at < self._tick_at:
             self._clock.call_at(at, partial(self._look_out, at))
 
-    def _call(self, lines: list[Line]) -> None:
+    def _call(self, lines: list[ServerLink]) -> None:
         """Two servers, so that the loss of one sets off no dial."""
         for line in lines:
             line.link.send(CALL)
 
     def _dial_beside(self, url: str) -> None:
-        line = self._beside = Line(self, self._network, url, self._clock)
+        line = self._beside = ServerLink(self, self._network, url, self._clock)
         self._owner.greet(line, partial(self._lacks_token, line))
 
     def _tend_silent(self, now: float) -> None:
@@ -402,7 +402,7 @@ class Links:
 
     # Finding the primary, and losing it.
 
-    def closed(self, line: Line, reason: str) -> None:
+    def closed(self, line: ServerLink, reason: str) -> None:
         if self._stopped or self._discard(line):
             return
         self._note_crawl(line)
@@ -421,7 +421,7 @@ class Links:
             self._ask_for_relay(self._clock.time())
         self._dial_next()
 
-    def _learn(self, line: Line, status: Status) -> None:
+    def _learn(self, line: ServerLink, status: Status) -> None:
         """Epochs are compared only among open links, so a cell that was set up afresh is followed too."""
         opened, listed = line.status is None, self.safe(status.servers)
         relay_ended = line.relayed and not status.relayed
@@ -458,7 +458,7 @@ class Links:
             self._ask_for_relay(line.heard_at)
         self._dial_next()
 
-    def _note_opening(self, line: Line, status: Status) -> None:
+    def _note_opening(self, line: ServerLink, status: Status) -> None:
         """Call before the line is given its first status."""
         handshake_s = line.heard_at - line.dialled_at
         self._lookout.handshake_s = min(self._lookout.handshake_s, handshake_s)
@@ -471,7 +471,7 @@ class Links:
             for first in status.servers[:1]:  # it is vouched for, so its long wait after a silence is over
                 self._redial_at[first] = min(self._redial_at.get(first, 0.0), line.heard_at + REDIAL_LIKELIEST_S)
 
-    def _make_primary(self, line: Line) -> None:
+    def _make_primary(self, line: ServerLink) -> None:
         """Clear the uplink of all that would hold up a resume there."""
         if line is not self._last_primary:
             self._drop_beside()
@@ -482,7 +482,7 @@ class Links:
         self.primary, self.epoch, self.flowing = line, line.epoch, False
         self._relay_at, self._crawling = 0.0, False
 
-    def _obey_primary(self, line: Line, status: Status, relay_ended: bool) -> None:
+    def _obey_primary(self, line: ServerLink, status: Status, relay_ended: bool) -> None:
         self.padding, self.packed_ms = status.padding, status.packed_ms
         self.pacer.follow(status)
         if not status.serving:
@@ -490,7 +490,7 @@ class Links:
             self._lost_at -= LOST_S * relay_ended
             self._clock.call_at(self._clock.time() + BLINK_S, self._drop_backlog_if_lost)
 
-    def _better(self, line: Line, status: Status) -> bool:
+    def _better(self, line: ServerLink, status: Status) -> bool:
         """Than the primary link. Within an epoch, a relay is only for as long as the primary itself is not heard."""
         primary = self.primary
         if primary is None or status.epoch != self.epoch:
@@ -515,7 +515,7 @@ class Links:
             self._drop_backlog(None)
             self._dial_next()
 
-    def _drop_backlog(self, successor: Line | None) -> None:
+    def _drop_backlog(self, successor: ServerLink | None) -> None:
         """A padded draft or a long ask that is still going up to the last primary would hold a resume up."""
         last, self._last_primary = self._last_primary, successor
         backlog, self.asking_bytes = self._uploading, 0
@@ -541,7 +541,7 @@ class Links:
         self.pacer.clear()
         self._hold_off(TAKEOVER_S)
 
-    def _forget(self, line: Line, why: str, redial_s: float) -> None:
+    def _forget(self, line: ServerLink, why: str, redial_s: float) -> None:
         del self._lines[line.url]
         if self._needed and self.primary is None and line.status is None and why.startswith(DENIED):
             self._denied_by.add(line.url)
@@ -553,11 +553,11 @@ class Links:
         elif not self._lines:
             self.trouble = f"{line.url}: {why}"
 
-    def _shun(self, spare: Line, why: str) -> None:
+    def _shun(self, spare: ServerLink, why: str) -> None:
         self._forget(spare, why, REDIAL_DENIED_S)
         self._shunned.add(spare.url)
 
-    def _lacks_token(self, line: Line, why: str) -> None:
+    def _lacks_token(self, line: ServerLink, why: str) -> None:
         """The server would wait 10 s for the hello, and could not be dialled again meanwhile."""
         if not self.holds(line) or self._discard(line):
             return
@@ -607,17 +607,17 @@ class Links:
         if self._needed and (now := self._clock.time()) <= due_at + STALL_S:
             self._ask_for_relay(max(now, due_at))
 
-    def _note_crawl(self, line: Line) -> None:
+    def _note_crawl(self, line: ServerLink) -> None:
         """A phone that has no share yet may have too little uplink for two handshakes, and has no promise to keep."""
         slow = line.status is None and line.link.reached and self._clock.time() > line.heard_at + self._handshake_s
         self._crawling |= slow and not (self.epoch or self.newcomer)
 
-    def _outdated(self, line: Line) -> bool:
+    def _outdated(self, line: ServerLink) -> bool:
         """Its server has won an epoch since. A link that a power cut interrupted is never answered, nor refused."""
         epoch = line.status.epoch if line.status else line.dialled_in
         return line.url == self._members[0] and self.known_epoch > epoch
 
-    def _vouched(self, line: Line) -> bool:
+    def _vouched(self, line: ServerLink) -> bool:
         """Other servers still put it first. They would have replaced it by now, so only this link was cut."""
         now = self._clock.time()
         others = (other for other in self._lines.values() if other is not line and now - other.heard_at < LIVE_S)
@@ -642,7 +642,7 @@ class Links:
                     self._lines[url], self._beside = beside, None
                     return
                 self._discard(beside)
-            line = self._lines[url] = Line(self, self._network, url, self._clock)
+            line = self._lines[url] = ServerLink(self, self._network, url, self._clock)
             self._shunned.discard(url)
             winner = url == self._members[0] and 0 < self.epoch < self.known_epoch
             within_s = (REACH_WINNER_S if winner else REACH_WITHIN_S) * 2 ** self._unreached[url]
@@ -652,7 +652,7 @@ class Links:
         elif due[url] < self._tick_at:
             self._dial_timer = self._clock.call_at(due[url], self._dial_next)
 
-    def _pass_over(self, line: Line, due_at: float, turns: int) -> None:
+    def _pass_over(self, line: ServerLink, due_at: float, turns: int) -> None:
         """A dial to a machine that is off or cut off uses no uplink, so the next server need not wait for it."""
         if line.status or line.link.reached or self._stopped or self._lines.get(line.url) is not line:
             return
@@ -700,7 +700,7 @@ class Links:
             due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, self._unhurried_at), first_spare_at))
         return due
 
-    def _alone_s(self, line: Line, url: str) -> float:
+    def _alone_s(self, line: ServerLink, url: str) -> float:
         """How long an opening link keeps the uplink from a dial to that server.
 
         Two servers may be paused, and the third must still be reached in time. So with no primary, a dial to a server

@@ -4,7 +4,7 @@ from math import inf
 
 import msgspec
 
-from draftcell.client.links import Line, Links
+from draftcell.client.links import Links, ServerLink
 from draftcell.models.notices import Notice
 from draftcell.models.text import Tool
 from draftcell.protocol.phone import NOTICE_MARK, Look, Posted, encode
@@ -17,7 +17,7 @@ _tools = msgspec.json.Decoder(tuple[Tool, ...])
 class Noticeboard:
     def __init__(self) -> None:
         self.held = Notice()
-        self._asked: tuple[Line, int, str] | None = None
+        self._asked: tuple[ServerLink, int, str] | None = None
         self._asked_text = False
         self._again_at = -inf
 

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
 from draftcell.client.errors import DeniedError
-from draftcell.client.links import REDIAL_S, Line, Links
+from draftcell.client.links import REDIAL_S, Links, ServerLink
 from draftcell.client.places import Place, Places, Storage
 from draftcell.client.quoting import Quoter
 from draftcell.client.session import Listener, Session, checked_request
@@ -211,7 +211,7 @@ class Phone:
         self.links.vanish()
         self.cancel()
 
-    def greet(self, line: Line, give_up: Callable[[str], object]) -> None:
+    def greet(self, line: ServerLink, give_up: Callable[[str], object]) -> None:
         """A call of the app's function may hang, or only be slow. So it is not given up, but a reply that waits for it
         makes further calls beside it. The first token to come is sent, and only the first call can fail the link.
         """
@@ -243,7 +243,7 @@ class Phone:
             line.greeted, line.prefixes = True, self.quoter.prefixes
             line.link.send(hello)
 
-    def offered(self, line: Line, texts: Prefixes | Posted) -> None:
+    def offered(self, line: ServerLink, texts: Prefixes | Posted) -> None:
         if isinstance(texts, Posted):
             self.quoter.noticeboard.posted(texts)
         else:

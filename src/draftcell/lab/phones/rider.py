@@ -6,7 +6,7 @@ from functools import partial
 from typing import Protocol
 
 from draftcell.client.errors import ClientError
-from draftcell.client.links import Line
+from draftcell.client.links import ServerLink
 from draftcell.client.phone import Phone
 from draftcell.client.session import Listener
 from draftcell.client.vouching import Voucher
@@ -34,7 +34,7 @@ class WatchedPhone(Phone):
     """
 
     fresh = False  # the message that is being taken
-    _acked_on: Line | None = None
+    _acked_on: ServerLink | None = None
 
     def answered(self, message: Answer, by_primary: bool) -> None:
         line = self.links.primary if by_primary and isinstance(message, Ack) else None
