@@ -8,14 +8,14 @@ import pytest
 from draftcell.editions.edition import Edition, FleetFile
 from draftcell.errors import UserError
 from draftcell.server.keeping_up import KeepingUp
-from draftcell.server.later import LaterEditions, Progress
+from draftcell.server.later import EditionProgress, LaterEditions
 from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 
 def test_it_stays_unfit_to_lead_when_the_server_with_that_edition_falls_silent():
     editions = SimpleNamespace(number=1, ahead_of=lambda number: [])
     resources = SimpleNamespace(listener=SimpleNamespace(barrier=SimpleNamespace(down=False)))
-    KeepingUp(SimpleNamespace(editions=editions, resources=resources), None)._progress = Progress(2, stuck=True)
+    KeepingUp(SimpleNamespace(editions=editions, resources=resources), None)._progress = EditionProgress(2, stuck=True)
     for editions.number, stuck in (1, True), (2, False):
         editions.on_news()
         assert resources.stuck == stuck

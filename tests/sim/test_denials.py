@@ -10,7 +10,7 @@ from simulated import LONG, Probe, epochs, flowing, running
 from draftcell.net.credentials import Credentials
 from draftcell.protocol import phone as wire
 from draftcell.server.keeping_up import KeepingUp
-from draftcell.server.later import Progress
+from draftcell.server.later import EditionProgress
 
 
 def listener(machine):
@@ -90,7 +90,7 @@ def behind_its_standbys(keeper_says):
 
 
 def test_requests_wait_and_replies_go_on_until_a_later_editions_denials_are_in_force():
-    sim, catch_up = behind_its_standbys(Progress(2, stuck=False))
+    sim, catch_up = behind_its_standbys(EditionProgress(2, stuck=False))
     revoked, other = Probe(sim), Probe(sim, name="other")
     for probe in (revoked, other):
         probe.send(wire.Ask(1, LONG))
@@ -102,7 +102,7 @@ def test_requests_wait_and_replies_go_on_until_a_later_editions_denials_are_in_f
 
 
 def test_a_home_that_cannot_take_a_later_edition_hands_its_cell_over_and_stays_a_standby():
-    sim, catch_up = behind_its_standbys(Progress(2, stuck=True))
+    sim, catch_up = behind_its_standbys(EditionProgress(2, stuck=True))
     home = sim.primary()
     catch_up()
     sim.run_for(25)

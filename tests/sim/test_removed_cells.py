@@ -8,7 +8,7 @@ from simulated import Probe, running
 from draftcell.protocol import phone as wire
 from draftcell.replication.primary import Primary
 from draftcell.server.keeping_up import KeepingUp
-from draftcell.server.later import Progress
+from draftcell.server.later import EditionProgress
 from draftcell.sessions.lines import line_of
 
 LONG = wire.Request("All the stops, please", seed=5, max_tokens=900)
@@ -418,7 +418,7 @@ def test_no_time_counts_while_a_later_edition_may_have_put_the_cell_back():
     sim.reload(without_the_cell(sim.fleet))
     for obeyed, kept in (1, 3), (0, 0):
         for machine in sim.machines.values():
-            KeepingUp(machine.node, None)._progress = Progress(obeyed, stuck=True)
+            KeepingUp(machine.node, None)._progress = EditionProgress(obeyed, stuck=True)
             machine.node.editions.on_news()
         sim.run_for(20)
         assert len(holders(sim)) == kept

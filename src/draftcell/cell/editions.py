@@ -20,7 +20,7 @@ class EditionLinks:
     def __init__(self, peers: Peers) -> None:
         self.number, self._id = 0, ""
         self.latest = True  # as far as this server knows. If not, its own may no longer say what is to be deleted.
-        self.later_retention_s = 0  # as in `Progress`
+        self.later_retention_s = 0  # as in `EditionProgress`
         self.on_news: Callable[[], object] = bool
         self.on_other: Callable[[str, str], object] = lambda name, edition: (
             None

@@ -23,7 +23,7 @@ from draftcell.records.store import ANSWER_WITHIN_S, Store, StoreError
 from draftcell.replication.context import logger
 from draftcell.server import own_file
 from draftcell.server.config import Config, Launch
-from draftcell.server.later import Deny, LaterEditions, Progress, Question
+from draftcell.server.later import Deny, EditionProgress, LaterEditions, Question
 from draftcell.server.outgoing import Outgoing, OutgoingFile
 from draftcell.server.preflight import check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
@@ -152,7 +152,7 @@ class Keeper:
         yield from self._growth.concerns()
 
     async def obey(self, order: Order, body: bytes = b"") -> str:
-        """Returns the edition in force or a `Progress` as JSON, or what applies only later."""
+        """Returns the edition in force or an `EditionProgress` as JSON, or what applies only later."""
         if order == "settings":
             return msgspec.json.encode(self._edition).decode()
         if order == "catch up":
@@ -212,11 +212,11 @@ class Keeper:
         await self._config.provider.prepare(fleet.riders)
         return needs_restart(self._config, fleet)
 
-    async def _catch_up(self, question: Question) -> Progress:
+    async def _catch_up(self, question: Question) -> EditionProgress:
         """Find a later edition wherever that is quickest, and put its denials in force. The rest may take longer."""
         await self._attached.wait()
         if not (question.servers or question.store or question.others or self._later):
-            return Progress(self._later.obeyed, bool(self._problem))
+            return EditionProgress(self._later.obeyed, bool(self._problem))
         fleet = self._file.fleet(self._edition)
         servers = [*filter(None, map(fleet.server, question.servers))][:MOST_ASKED]
         rivals = [*filter(None, map(fleet.server, self._rivals(question)))]
@@ -232,7 +232,7 @@ class Keeper:
             task.cancel()
         with suppress(UserError):  # it becomes a concern, as the whole edition is tried
             await self._later.enforce()
-        return Progress(self._later.obeyed, bool(self._problem), self._rivals(question), self._later.retention_s)
+        return EditionProgress(self._later.obeyed, bool(self._problem), self._rivals(question), self._later.retention_s)
 
     def _rivals(self, question: Question) -> list[str]:
         return [name for name, edition in question.others.items() if not self._later.knows(edition)]

@@ -13,7 +13,7 @@ import msgspec
 from draftcell.cell.node import Node
 from draftcell.replication.timing import PROBE_EVERY_S
 from draftcell.server.keeper import Obey
-from draftcell.server.later import Progress, Question
+from draftcell.server.later import EditionProgress, Question
 
 SOONEST_S, SLOWEST_S = 0.1, 2.0  # between two questions
 STUCK_S = 3.0
@@ -25,7 +25,7 @@ class KeepingUp:
 
     def __init__(self, node: Node, obey: Obey) -> None:
         self._editions, self._resources, self._obey = node.editions, node.resources, obey
-        self._progress = Progress(0, stuck=False)
+        self._progress = EditionProgress(0, stuck=False)
         self._wanted = asyncio.Event()
         self._store_heard_at = -inf
         self._store_due = False
@@ -50,7 +50,7 @@ class KeepingUp:
             question = Question(self._editions.ahead_of(self._progress.obeyed), self._store_due, dict(self._others))
             self._store_due = False
             answer = await self._obey("catch up", msgspec.json.encode(question))
-            self._progress = msgspec.json.decode(answer, type=Progress)
+            self._progress = msgspec.json.decode(answer, type=EditionProgress)
             self._starting &= not question.store
             self._looked_at.update(question.others.values())
             self._others = dict(self._others.items() - question.others.items())

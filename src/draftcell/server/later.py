@@ -28,7 +28,7 @@ class Question(Struct):
     others: dict[str, str] = {}  # by server: the id of its edition, which is an earlier one or a rival
 
 
-class Progress(Struct):
+class EditionProgress(Struct):
     obeyed: int  # the number of the latest edition whose denials are in force
     stuck: bool  # it has tried to take one, and cannot
     rivals: list[str] = []  # those of the `others` whose editions it still lacks
