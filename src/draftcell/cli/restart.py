@@ -32,7 +32,7 @@ HOME_WITHIN_S = 20.0  # after which a cell that has yet to return is left to do 
 WHOLE_WITHIN_S = 120.0
 
 
-class Progress(msgspec.Struct):
+class RestartProgress(msgspec.Struct):
     """Kept in the record store. A server is known to have restarted when its `start` is no longer the one here."""
 
     begun: str = ""
@@ -118,7 +118,9 @@ class Roll:
     async def run(self, chosen: Collection[str], afresh: bool, path: Path | None = None) -> int:
         self._saved = await self._store.read(RESTART)
         await self._look()
-        progress = self._progress = self._resume(decoded(self._saved, Progress) or Progress(), chosen, afresh)
+        progress = self._progress = self._resume(
+            decoded(self._saved, RestartProgress) or RestartProgress(), chosen, afresh
+        )
         await self._save()
         crashed = set[str]()
         while True:
@@ -152,7 +154,7 @@ class Roll:
         if path and progress.of_model and self._fleet.edition:
             unchosen = [name for name in self._answers if chosen and name not in chosen]
             await leave_word(path, self._fleet, [*self._without, *unchosen], self._up)
-        self._progress = Progress(run=progress.run)
+        self._progress = RestartProgress(run=progress.run)
         await self._save()
         self._say(f"{len(self._back)} restarted" + f"; passed over {some(passed)}" * bool(passed))
         errors = (self._answers[name] for name in passed if name not in self._without)
@@ -160,7 +162,7 @@ class Roll:
             self._say(f"these may only be paused or cut off, so restart them when they return: {some(silent)}")
         return ONLY_ABSENT if silent else 0
 
-    def _resume(self, last: Progress, chosen: Collection[str], afresh: bool) -> Progress:
+    def _resume(self, last: RestartProgress, chosen: Collection[str], afresh: bool) -> RestartProgress:
         """Whatever is new, the last run's group must be whole before another goes."""
         for name, error in self._answers.items():
             if isinstance(error, AdminError) and not isinstance(error, AbsentError) and name not in self._without:
@@ -170,7 +172,7 @@ class Roll:
         starts = going | starts  # their orders may yet arrive, whoever is chosen now
         fleet = self._fleet
         secrets = zlib.crc32(b"".join(Credentials(fleet.secret_file, fleet.other_secret_files).derived()))
-        fresh = Progress(by_whom(), fleet.edition, starts, going, last.run + 1, not chosen, secrets)
+        fresh = RestartProgress(by_whom(), fleet.edition, starts, going, last.run + 1, not chosen, secrets)
         fresh.of_model = any(status.outdated for status in self._up.values())
         fresh.of_model |= last.of_model and last.edition == fresh.edition
         unfinished = last.of_all and any(self._start(name) in (start, None) for name, start in last.starts.items())
