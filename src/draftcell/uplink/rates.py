@@ -6,7 +6,7 @@ from math import floor, log2
 from draftcell.protocol.limits import FLOOR_SHARE, WHOLE_UPLINK
 from draftcell.settings import CellSettings
 from draftcell.uplink.shares import ShareTable
-from draftcell.uplink.throttle import Account
+from draftcell.uplink.throttle import PhoneBucket
 
 STEPS_A_DOUBLING = 4  # rates are rounded down to these, so that a phone is seldom told a new one
 SMOOTHING = 0.15  # heavy drafts' shares change at every tick, and a phone is told only twice a second
@@ -22,7 +22,7 @@ class Rates:
     def __init__(self, settings: CellSettings) -> None:
         self._settings = settings
         self._table: ShareTable | None = None
-        self._accounts: dict[str, Account] = {}
+        self._accounts: dict[str, PhoneBucket] = {}
         self._joining = 0
 
     def follow(self, settings: CellSettings, table: ShareTable | None, phones: int) -> None:
@@ -40,7 +40,7 @@ class Rates:
             elif phone not in linked:
                 del self._accounts[phone]
 
-    def review(self, phone: str, now: float) -> Account | None:
+    def review(self, phone: str, now: float) -> PhoneBucket | None:
         """Bring the phone's rate up to date. It has no account while a shaper binds it."""
         table, account = self._table, self._accounts.get(phone)
         if table.binds(phone) if table is not None else self._settings.shaper:
@@ -58,7 +58,7 @@ class Rates:
         floor_bytes_s = self._settings.capacity_mbit_s * 1e6 / 8 * FLOOR_SHARE / WHOLE_UPLINK
         bytes_s = min(max(round(floor_bytes_s * 2 ** (steps / STEPS_A_DOUBLING)), 1), MOST_BYTES_S)
         if account is None:
-            account = self._accounts[phone] = Account(bytes_s, self._settings.packet_overhead_bytes)
+            account = self._accounts[phone] = PhoneBucket(bytes_s, self._settings.packet_overhead_bytes)
             self._joining += 1
         account.change(bytes_s, now)
         account.seated, account.share = seated, share

@@ -14,7 +14,7 @@ LOOK_EVERY_S = 0.25  # since the share may grow
 ALIVE = encode(Alive())
 
 
-class Account(Bucket):
+class PhoneBucket(Bucket):
     """A phone's bucket on one server. It outlives the phone's links, so dialling again earns nothing."""
 
     __slots__ = ("_small_until", "seated", "share")
@@ -40,7 +40,9 @@ class Throttle:
 
     __slots__ = ("_clock", "_deliver", "_link", "_timer", "_waiting", "_waiting_bytes", "account")
 
-    def __init__(self, account: Account, link: Link, clock: Clock, deliver: Callable[[bytes, float], object]) -> None:
+    def __init__(
+        self, account: PhoneBucket, link: Link, clock: Clock, deliver: Callable[[bytes, float], object]
+    ) -> None:
         self.account = account
         self._link = link
         self._clock = clock

@@ -213,7 +213,7 @@ class PhoneConnection:
     def address(self) -> str:
         return self._link.address if self._link is not None else ""
 
-    def hold_to(self, account: uplink.Account | None) -> bool:
+    def hold_to(self, account: uplink.PhoneBucket | None) -> bool:
         """Charge its messages to that account. True if the rate is not the one that it was last held to."""
         if (throttle := self.throttle) is not None and throttle.account is not account:
             self.throttle = None
