@@ -16,7 +16,7 @@ TEXTS_KEPT_S = 60.0  # by a link, which hears of no expiry
 
 
 @dataclass
-class Ahead:
+class ServerAhead:
     """A server whose set may have erasures that this one's lacks."""
 
     sums: bytes
@@ -30,7 +30,7 @@ class ErasureLinks:
     def __init__(self, erasures: Erasures, peers: Peers) -> None:
         self._erasures = erasures
         self._peers = peers
-        self._ahead: dict[str, Ahead] = {}
+        self._ahead: dict[str, ServerAhead] = {}
         self._empty_at = peers.clock.time() + TEXTS_KEPT_S
         self._deliver, peers.receive = peers.receive, self._receive
         erasures.listeners.insert(0, self._pass_on)  # before anything that the others may send
@@ -72,7 +72,7 @@ class ErasureLinks:
             answer = ErasureNews(0, packed, erasures.sums, ages_s=erasures.ages_s(packed, now))
             self._peers.send_to(name, answer, one_off=True)
         if news.sums:
-            ahead = self._ahead.setdefault(name, Ahead(news.sums))
+            ahead = self._ahead.setdefault(name, ServerAhead(news.sums))
             ahead.sums = news.sums
             if news.erasures:  # an answer
                 ahead.ask_at = -inf
