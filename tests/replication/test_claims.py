@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import NO_PROCESS, Condition, Handover, Member, Record, Witness
-from draftcell.replication.claims import Claim, Poll, decide
+from draftcell.replication.claims import EpochClaim, Poll, decide
 
 A, B, C, D = (Member(name, 1) for name in "abcd")
 A2, B2, C2 = (Member(name, 2) for name in "abc")  # after a restart
@@ -86,7 +86,7 @@ def test_a_claim(me, answers, keys, names, quorum):
 )
 def test_a_wait(me, answers, keys, why):
     reason = verdict(me, answers, **keys)
-    assert not isinstance(reason, Claim)
+    assert not isinstance(reason, EpochClaim)
     assert why in reason if why else reason == ""
 
 
@@ -132,7 +132,7 @@ def test_a_successor_never_counts_itself_absent_when_its_last_claim_landed_late(
 def test_a_recovery_is_not_left_to_a_server_that_a_restored_store_calls_a_spare():
     """Only c remembers the record that names b, so b runs no election."""
     answers = {A2: WIPED, B: says(known=LATER), C2: says(whole=False, known=Record(5, 11, A, (B, C))), D: LOST}
-    assert isinstance(verdict(A2, answers, stored=LATER, all_heard_s=0.1), Claim)
+    assert isinstance(verdict(A2, answers, stored=LATER, all_heard_s=0.1), EpochClaim)
 
 
 def test_a_standby_that_only_its_silent_primary_could_back_recovers_the_cell_in_doubt():

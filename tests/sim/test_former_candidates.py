@@ -10,7 +10,7 @@ from simulated import LONG, Probe, doubts, flowing, running
 from draftcell.cell.former import FormerCandidates
 from draftcell.protocol.peer import Member, Record
 from draftcell.replication.census import Census
-from draftcell.replication.claims import Claim
+from draftcell.replication.claims import EpochClaim
 from draftcell.server.candidates_file import FILE_NAME, former_candidates
 from draftcell.sessions.lines import stamp_of
 
@@ -228,7 +228,7 @@ def test_a_former_candidate_that_a_census_left_out_is_merged_by_the_next():
     """Only other servers remembered it, and the record that was claimed does not name it."""
     me, other = Member("s0", 1), Member("s1", 1)
     context = Mock(me=me, candidates=["s0", "s1"], former=tuple, longest_round_trip_s=lambda names: 0)
-    census = Census(context, Claim(Record(1, 1, me, (other,)), "", former=("s9",)))
+    census = Census(context, EpochClaim(Record(1, 1, me, (other,)), "", former=("s9",)))
     census.merged(other)
     census.want(0, 1, silent=lambda name: True)
     census.answered(other, context.send.call_args.args[1].poll)

@@ -472,7 +472,7 @@ def a_standby_wakes_with_a_claim_that_the_store_has_lost(stations=(), disk_first
     replica, stored = claimant.node.cells[0].replica, claimant.node.cells[0].context.stored
     listed = tuple(member for member in record.members if member != claimant.member)
     claimed = replace(record, epoch=2, version=record.version + 1, primary=claimant.member, standbys=listed)
-    stored.swap(claimed, lambda landed: replica._won(claims.Claim(claimed, "", era=stored.reading.era)), print)
+    stored.swap(claimed, lambda landed: replica._won(claims.EpochClaim(claimed, "", era=stored.reading.era)), print)
     sim.run_until(lambda: claimant.status(0).role == "primary" and replica.role.membership.read_back, 1, "its claim")
     for name in "s1", *dropped:
         sim.faults.cut_from_records(sim.machines[name])

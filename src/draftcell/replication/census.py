@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from math import inf
 
 from draftcell.protocol.peer import Member, PreVote, Record
-from draftcell.replication.claims import Claim
+from draftcell.replication.claims import EpochClaim
 from draftcell.replication.context import Context
 from draftcell.replication.holders import holders
 from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
@@ -21,7 +21,7 @@ from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
 class Census:
     """Owns the list of processes that this epoch has merged, and the roll call."""
 
-    def __init__(self, context: Context, claim: Claim, records: Callable[[], Iterable[Record]] = tuple) -> None:
+    def __init__(self, context: Context, claim: EpochClaim, records: Callable[[], Iterable[Record]] = tuple) -> None:
         """`records` are those that a successor might now find in the store."""
         self.without = claim.without  # left out of the first census, since this epoch is past any of theirs
         self.taken_at = -inf  # when the last roll call that everyone answered began

@@ -35,7 +35,7 @@ NEEDS_SITE = (
 
 
 @dataclass(frozen=True)
-class Claim:
+class EpochClaim:
     record: Record
     reason: str
     absent: tuple[str, ...] = ()  # listed servers that did not answer
@@ -180,7 +180,7 @@ def electors(stored: Record | None, known: Record | None) -> list[str]:
     return list(dict.fromkeys(name for record in records for name in record.names))
 
 
-def decide(poll: Poll) -> Claim | str:
+def decide(poll: Poll) -> EpochClaim | str:
     """A claim, or what the server is waiting for."""
     record = poll.record
     if not poll.answers[poll.me].condition.leads:
@@ -201,7 +201,7 @@ def decide(poll: Poll) -> Claim | str:
     return _recover(poll, record)
 
 
-def on_site(poll: Poll) -> Claim | None:
+def on_site(poll: Poll) -> EpochClaim | None:
     """For the home, if it and its disk hear no primary. Emptied folders, as on new machines, begin nothing."""
     record, site = poll.record, poll.cell_site
     there = {member: witness for member, witness in poll.answers.items() if member.name in site}
@@ -224,7 +224,7 @@ def lacking(names: list[str]) -> str:
     return f"the copy of {' and '.join(names)}; {WAY_ON.format(' '.join(names))}"
 
 
-def _found(poll: Poll) -> Claim | str:
+def _found(poll: Poll) -> EpochClaim | str:
     founders = poll.founders
     if poll.me.name not in founders[:1]:
         return f"its home server, {poll.candidates[0]}, has yet to found the cell"
@@ -235,7 +235,7 @@ def _found(poll: Poll) -> Claim | str:
     return _claim(poll, record, FOUNDED, (), tuple(poll.awaited))
 
 
-def _take_over(poll: Poll, record: Record) -> Claim | str:
+def _take_over(poll: Poll, record: Record) -> EpochClaim | str:
     listed = tuple(member for member in record.members if member != poll.me)
     if poll.request is not None:  # which waits for no answers
         reason = f"{record.primary.name} handed over, as {poll.request.reason}"
@@ -295,7 +295,7 @@ def _outranked(poll: Poll, record: Record) -> str:
     return ""
 
 
-def _recover(poll: Poll, record: Record) -> Claim | str:
+def _recover(poll: Poll, record: Record) -> EpochClaim | str:
     if poll.request is None and (led := [member for member, witness in poll.answers.items() if not witness.lost]):
         return "" if poll.me in led else f"{led[0].name} still leads, or hears a primary"
     if len(poll.silent(list(poll.site))) == 2:
@@ -355,7 +355,9 @@ def _latest_notice(poll: Poll, claimed: Record, in_doubt: bool) -> Rank:
     return max([(claimed.term, 0) if in_doubt and restarted else (0, 0), *known])
 
 
-def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()) -> Claim:
+def _claim(
+    poll: Poll, record: Record, reason: str, absent: tuple[str, ...], missing: tuple[str, ...] = ()
+) -> EpochClaim:
     """Epochs are dealt round the candidates, so two servers never share one, even if the store forgets a claim."""
     names = list(dict.fromkeys([*poll.candidates, poll.me.name]))
     without = frozenset(poll.unheard) & (poll.gone or set())
@@ -368,4 +370,4 @@ def _claim(poll: Poll, record: Record, reason: str, absent: tuple[str, ...], mis
     claimed = replace(claimed, notice=_latest_notice(poll, claimed, bool(missing)))
     lines = tuple(witness.lines for witness in poll.answers.values())
     waits = tuple(witness.waits for witness in poll.answers.values())
-    return Claim(claimed, reason, absent, poll.request, without, poll.former, lines=lines, waits=waits)
+    return EpochClaim(claimed, reason, absent, poll.request, without, poll.former, lines=lines, waits=waits)

@@ -7,7 +7,7 @@ from statistics import median_low
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
-from draftcell.replication.claims import Claim, Poll, decide, electors, newest_of, on_site
+from draftcell.replication.claims import EpochClaim, Poll, decide, electors, newest_of, on_site
 from draftcell.replication.context import LEFT_BEHIND, Context
 from draftcell.replication.enquiry import Enquiry, latecomers
 from draftcell.replication.holders import accounted_for
@@ -21,7 +21,9 @@ REFRESH_S = ANSWER_S - LATE_S  # so an answer that is not late comes before the 
 class Election:
     """Lasts until the server hears a primary or becomes one."""
 
-    def __init__(self, context: Context, testify: Callable[[int], Witness], won: Callable[[Claim], object]) -> None:
+    def __init__(
+        self, context: Context, testify: Callable[[int], Witness], won: Callable[[EpochClaim], object]
+    ) -> None:
         self.stored: Record | None = None
         self.newest: Record | None = None  # that it has read, since the store may be rolled back between two reads
         self.waiting_for = "the cell record has not been read yet"
@@ -119,7 +121,7 @@ class Election:
                 for name in (name for name in context.candidates if name != context.me.name):
                     context.send(name, PreVote(context.cell, int(now * 1000), unable=unled))
 
-    def _on_site(self, now: float) -> Claim | None:
+    def _on_site(self, now: float) -> EpochClaim | None:
         """A claim through the store may leave no doubt, so it is given a moment, and two if any could be made."""
         context = self._context
         if now >= self._asked_disk_at + HEARTBEAT_S:
@@ -246,7 +248,7 @@ class Election:
             self._short_at = now
         if poll.site_out or (poll.stored is None and poll.gone is None):  # so the best placed still goes first
             self._short_at = now
-        if isinstance(verdict := decide(poll), Claim):
+        if isinstance(verdict := decide(poll), EpochClaim):
             self.awaited = []
             self._claim(replace(verdict, era=stored.reading.era))
         else:
@@ -261,11 +263,11 @@ class Election:
         }
         if lapsed:
             verdict = decide(poll := replace(poll, answers=lapsed | poll.answers))
-            reason = "the record store or the other servers are slow" if isinstance(verdict, Claim) else verdict
+            reason = "the record store or the other servers are slow" if isinstance(verdict, EpochClaim) else verdict
         self.awaited = poll.awaited if reason else []
         self._wait_for(self._refusal or reason, now)
 
-    def _claim(self, claim: Claim) -> None:
+    def _claim(self, claim: EpochClaim) -> None:
         def answered(landed: bool) -> None:
             self._busy = self._current = self.claiming = False
             self._refusal = ""

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Found, Holdings, Lines, Member, Record, Removal
-from draftcell.replication.claims import Claim
+from draftcell.replication.claims import EpochClaim
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
 from draftcell.sessions import lines
@@ -35,7 +35,7 @@ def vouchers(record: Record, name: str) -> tuple[Member, ...] | None:
 class Inheritance:
     """Owns which of the record's servers have been merged. Each of those has also refused all earlier epochs."""
 
-    def __init__(self, context: Context, claim: Claim, begin_line: Callable[[], object]) -> None:
+    def __init__(self, context: Context, claim: EpochClaim, begin_line: Callable[[], object]) -> None:
         self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
         self.found: Found | None = None  # by a census that left a server out, if no process vouched for it

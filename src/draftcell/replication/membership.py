@@ -6,7 +6,7 @@ from math import inf
 from msgspec.structs import replace
 
 from draftcell.protocol.peer import Member, Record
-from draftcell.replication.claims import Claim
+from draftcell.replication.claims import EpochClaim
 from draftcell.replication.context import Context
 from draftcell.replication.timing import AUDIT_S, HEARTBEAT_S
 
@@ -19,7 +19,7 @@ class Membership:
     """
 
     def __init__(
-        self, context: Context, claim: Claim, changed: Callable[[], object], deposed: Callable[[str], object]
+        self, context: Context, claim: EpochClaim, changed: Callable[[], object], deposed: Callable[[str], object]
     ) -> None:
         record = self.record = claim.record
         self.trouble = ""  # why the record store cannot be used

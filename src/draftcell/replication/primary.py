@@ -17,7 +17,7 @@ from draftcell.replication import quorum
 from draftcell.replication.ageing import Ageing
 from draftcell.replication.catch_up import Adopted
 from draftcell.replication.census import Census
-from draftcell.replication.claims import Claim, lacking
+from draftcell.replication.claims import EpochClaim, lacking
 from draftcell.replication.context import LEFT_BEHIND, Context
 from draftcell.replication.core import Occupant
 from draftcell.replication.doubt import Doubt
@@ -52,7 +52,7 @@ Serve = Callable[["Primary"], Occupant]
 class Primary:
     """Owns the writes that are not yet released, and the ranks of its term."""
 
-    def __init__(self, context: Context, claim: Claim, serve: Serve, deposed: Callable[[str], object]) -> None:
+    def __init__(self, context: Context, claim: EpochClaim, serve: Serve, deposed: Callable[[str], object]) -> None:
         now, record = context.clock.time(), claim.record
         self.epoch = record.epoch
         self.table = context.copy.table

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from draftcell.protocol import peer
 from draftcell.protocol.peer import Member, Record, Witness
-from draftcell.replication.claims import Claim, newest_of
+from draftcell.replication.claims import EpochClaim, newest_of
 from draftcell.replication.context import Context
 from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
@@ -220,7 +220,7 @@ class Replica:
         witness.holds = bool(copy.table)
         return witness
 
-    def _won(self, claim: Claim) -> None:
+    def _won(self, claim: EpochClaim) -> None:
         known = self.context.copy.record
         if self._closed or (known is not None and known.epoch >= claim.record.epoch):
             return
