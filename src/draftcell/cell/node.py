@@ -52,7 +52,7 @@ from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import Context, Lasting, logger
-from draftcell.replication.copies import Copies
+from draftcell.replication.copies import StoredCopies
 from draftcell.replication.standby import Standby
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owners
@@ -94,7 +94,7 @@ class Node:
         self.records = ErasureStore(self.erasures, records, clock, start)
         self._former = former or FormerCandidates()
         self._earlier: dict[int, Lasting] = {}  # kept while a cell is out of the fleet file, which is no break
-        self.copies = Copies(disk, clock, fleet.retention_s, self.erasures)
+        self.copies = StoredCopies(disk, clock, fleet.retention_s, self.erasures)
         self.erasures.listeners.append(self._erase)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         greeting.workers, greeting.worker = worker

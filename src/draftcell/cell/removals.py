@@ -18,7 +18,7 @@ from math import inf
 from draftcell.cell.peers import Peers
 from draftcell.protocol.peer import PreVote, Record, Witness
 from draftcell.replication.claims import newest_of
-from draftcell.replication.copies import Copies
+from draftcell.replication.copies import StoredCopies
 from draftcell.replication.log_format import Absent
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import ABSENT_S
@@ -47,7 +47,7 @@ class Absence:
 class Removals:
     """Owns the timers of the copies that no cell of this server looks after."""
 
-    def __init__(self, name: str, copies: Copies, peers: Peers) -> None:
+    def __init__(self, name: str, copies: StoredCopies, peers: Peers) -> None:
         self._name = name
         self._copies = copies
         self._peers = peers

@@ -6,7 +6,7 @@ from draftcell.replication.timing import AUDIT_S
 from draftcell.sessions.erasures import Erasures
 
 
-class Copies(dict[int, SessionLog]):
+class StoredCopies(dict[int, SessionLog]):
     """Owns the copies in one data folder, and the sweeps of its files."""
 
     def __init__(self, disk: Disk, clock: Clock, retention_s: int, erasures: Erasures) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from draftcell.cell.erasures.store import ErasureStore
 from draftcell.protocol.erasures import Ages, AskAges
 from draftcell.protocol.peer import Member, PeerMessage
-from draftcell.replication.copies import Copies
+from draftcell.replication.copies import StoredCopies
 from draftcell.replication.timing import ANSWER_S
 
 HEARD_WITHIN_S = 60.0  # of any erasure, by a server that reaches the record store
@@ -17,7 +17,7 @@ class AgeExchange:
     """Owns how much each other server has told this one."""
 
     def __init__(
-        self, me: Member, copies: Copies, store: ErasureStore, send: Callable[[str, PeerMessage], object]
+        self, me: Member, copies: StoredCopies, store: ErasureStore, send: Callable[[str, PeerMessage], object]
     ) -> None:
         self._me = me
         self._copies = copies
