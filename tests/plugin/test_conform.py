@@ -9,7 +9,7 @@ from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.models.base import Job
 from draftcell.models.conformance import ALONE, TRIALS, Examiner, make_requests, verify
 from draftcell.models.load import load_verifier
-from draftcell.models.plugin.process import STUCK_S, Deadlines
+from draftcell.models.plugin.process import STUCK_S, BatchDeadlines
 from draftcell.net.clock import RealClock
 from draftcell.protocol.phone import Decoding, Finish
 from draftcell.settings import ModelSettings
@@ -105,7 +105,7 @@ def test_the_server_ends_replies_and_keeps_bad_drafts_from_the_engine():
 
 
 def test_a_batch_may_take_longer_on_a_slow_engine_and_if_it_is_larger_than_any_before():
-    deadlines = Deadlines()
+    deadlines = BatchDeadlines()
     assert deadlines.within_s(1, patience_s=1) == STUCK_S
     deadlines.took(100, 0.5)
     assert [deadlines.within_s(tokens, patience_s=1) for tokens in (1, 100, 1000, 10**6)] == [4, 4, 13, 3 + STUCK_S]

@@ -21,7 +21,7 @@ decode_traits = msgspec.msgpack.Decoder(Traits | str).decode
 decode_tokens = msgspec.msgpack.Decoder(list[list[int]] | str).decode
 
 
-class Deadlines:
+class BatchDeadlines:
     """Owns the longest and the largest batch so far, from which it judges when one has hung."""
 
     def __init__(self) -> None:
@@ -40,7 +40,7 @@ class Deadlines:
 class VerifierProcess:
     """Owns the process, and knows what it has been sent and what it has cached. Every call blocks."""
 
-    def __init__(self, program: Program, settings: ModelSettings, deadlines: Deadlines) -> None:
+    def __init__(self, program: Program, settings: ModelSettings, deadlines: BatchDeadlines) -> None:
         self._deadlines = deadlines
         self._warm = False
         self.held: dict[bytes, int] = {}  # tokens, by key

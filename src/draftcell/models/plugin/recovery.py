@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from draftcell.models.base import CRASHES, Job, Part
 from draftcell.models.plugin.child import Program, despite_signals, weight
 from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.process import WORKER, Deadlines, VerifierProcess
+from draftcell.models.plugin.process import WORKER, BatchDeadlines, VerifierProcess
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
 from draftcell.protocol.phone import Request
 from draftcell.settings import ModelSettings
@@ -32,7 +32,7 @@ class Supervisor:
         blame: Callable[[Request, str], object],
         closed: Event,
     ) -> None:
-        self._start = partial(VerifierProcess, Program(WORKER, closed), settings, Deadlines())
+        self._start = partial(VerifierProcess, Program(WORKER, closed), settings, BatchDeadlines())
         self.process = despite_signals(self._start)
         self.traits = self.process.traits
         self.detours = 0  # times that it has spent on more than the batch
