@@ -14,7 +14,7 @@ from draftcell.lab.sim.run import simulate
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import LateError
 from draftcell.settings import ControlSettings
-from draftcell.verifier.messages import Demand
+from draftcell.verifier.messages import WorkerDemand
 from draftcell.verifier.shares import time_shares
 
 PHONES = {
@@ -130,8 +130,8 @@ def test_a_hub_whose_verifier_hangs_as_it_starts_still_gives_its_copies_to_a_rec
 
 
 def test_an_idle_worker_counts_on_the_part_of_a_cell_that_waits_to_move_to_it_and_takes_nothing_yet():
-    busy = Demand(sessions=10, wants=(0, 9000, 0))
-    assert time_shares([busy, Demand(coming=30)]) == [1.0, 0.75]
+    busy = WorkerDemand(sessions=10, wants=(0, 9000, 0))
+    assert time_shares([busy, WorkerDemand(coming=30)]) == [1.0, 0.75]
 
 
 STILL_LATE = pytest.mark.xfail(strict=True, raises=LateError, reason="late-waits-after-a-hubs-crash.md")

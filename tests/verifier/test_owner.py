@@ -15,7 +15,7 @@ from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.phone import Request
 from draftcell.server.hub.reader import ParentReader
 from draftcell.settings import ModelSettings
-from draftcell.verifier.messages import Demand, Row, Slice
+from draftcell.verifier.messages import Row, Slice, WorkerDemand
 from draftcell.verifier.owner import Owner
 from draftcell.verifier.shared import Facts
 from draftcell.verifier.shares import cache_shares, prefill_speedup, rest_s, round_batches, time_shares
@@ -139,7 +139,7 @@ def test_a_quiet_workers_slots_go_to_a_busy_one():
     ],
 )
 def test_time_follows_sessions(sessions, shares, batches):
-    assert time_shares([Demand(count) for count in sessions]) == shares and round_batches(shares, 0.01) == batches
+    assert time_shares([WorkerDemand(count) for count in sessions]) == shares and round_batches(shares, 0.01) == batches
 
 
 @pytest.mark.parametrize(
@@ -153,26 +153,29 @@ def test_time_follows_sessions(sessions, shares, batches):
     ],
 )
 def test_the_cache_goes_to_sessions_then_claims_then_newcomers(wants, rooms):
-    assert cache_shares([Demand(wants=each) for each in wants], 100) == rooms
+    assert cache_shares([WorkerDemand(wants=each) for each in wants], 100) == rooms
 
 
 def test_a_worker_keeps_the_time_of_the_sessions_that_it_has_lent_until_it_has_lent_them_all():
-    assert time_shares([Demand(200, away=400), Demand(600)]) == [0.5, 0.5]
-    assert time_shares([Demand(0, away=600), Demand(600)])[1] == 1
+    assert time_shares([WorkerDemand(200, away=400), WorkerDemand(600)]) == [0.5, 0.5]
+    assert time_shares([WorkerDemand(0, away=600), WorkerDemand(600)])[1] == 1
 
 
 def test_room_for_one_new_text_goes_to_the_worker_that_has_refused_the_most():
-    demands = [Demand(wants=(40, 40, 55), refusals=1), Demand(wants=(40, 40, 60), refusals=9)]
+    demands = [WorkerDemand(wants=(40, 40, 55), refusals=1), WorkerDemand(wants=(40, 40, 60), refusals=9)]
     assert cache_shares(demands, 100) == [40, 60]
 
 
 def test_an_heirs_idle_workers_count_on_time_by_the_text_that_each_would_inherit():
-    assert time_shares([Demand(wants=(0, 750, 750)), Demand(wants=(0, 250, 250))]) == [0.75, 0.25]
+    assert time_shares([WorkerDemand(wants=(0, 750, 750)), WorkerDemand(wants=(0, 250, 250))]) == [0.75, 0.25]
 
 
 @pytest.mark.parametrize(("prefill", "bears", "speedup"), [(0, 1, 4), (0.5, 1, 2.5), (1, 1, 1), (0, 0, 1)])
 def test_unused_time_for_prefill_is_lent_as_far_as_the_lenders_deadlines_bear_it(prefill, bears, speedup):
-    assert prefill_speedup([Demand(prefill=1), Demand(prefill=prefill, bears=bears)], 0, [0.25, 0.75]) == speedup
+    assert (
+        prefill_speedup([WorkerDemand(prefill=1), WorkerDemand(prefill=prefill, bears=bears)], 0, [0.25, 0.75])
+        == speedup
+    )
 
 
 def test_an_idle_worker_gives_up_text_that_it_only_keeps_warm():
@@ -273,7 +276,7 @@ def test_a_worker_is_told_all_that_a_verifier_declares():
 
 @pytest.mark.parametrize(("wanted", "rooms"), [(400, [600, 400]), (600, [900, 100])])
 def test_a_worker_with_no_reply_gets_room_before_a_crowd_unless_it_wants_over_half(wanted, rooms):
-    demands = [Demand(8, 0, 0, (500, 500, 900), False, 40), Demand(0, 0, 0, (0, 0, wanted), False, 1)]
+    demands = [WorkerDemand(8, 0, 0, (500, 500, 900), False, 40), WorkerDemand(0, 0, 0, (0, 0, wanted), False, 1)]
     assert cache_shares(demands, 1000) == rooms
 
 
@@ -289,7 +292,7 @@ def test_a_worker_with_no_reply_gets_room_before_a_crowd_unless_it_wants_over_ha
     ],
 )
 def test_time_for_prefill_goes_to_the_most_pressing_text_whichever_worker_has_it(ranks, bears, shares):
-    demands, before = [Demand(prefill=1, bears=bears, rank=rank) for rank in ranks], [0.1, 0.9]
+    demands, before = [WorkerDemand(prefill=1, bears=bears, rank=rank) for rank in ranks], [0.1, 0.9]
     assert [before[n] * prefill_speedup(demands, n, before) for n in range(2)] == pytest.approx(shares)
 
 
@@ -298,4 +301,4 @@ def test_time_for_prefill_goes_to_the_most_pressing_text_whichever_worker_has_it
     [((0, 1), 5, 0.15), ((0, 1), 50, 0.3), ((0, 1), 1, 0), ((0, 0), 5, 0), ((1, 1), 5, 0)],
 )
 def test_a_worker_whose_slices_exceed_its_share_gives_way_to_one_that_is_behind(behind, excess, seconds):
-    assert rest_s([Demand(behind=bool(each)) for each in behind], 0, excess, 0.03) == pytest.approx(seconds)
+    assert rest_s([WorkerDemand(behind=bool(each)) for each in behind], 0, excess, 0.03) == pytest.approx(seconds)

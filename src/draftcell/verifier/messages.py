@@ -28,7 +28,7 @@ class Slice(Struct, array_like=True, gc=False):
     rows: list[Row]
 
 
-class Demand(Struct, frozen=True):
+class WorkerDemand(Struct, frozen=True):
     """It is answered with `Terms`. A worker sends the next only once it has those."""
 
     sessions: int = 0  # of its own cells, that this verifier checks

@@ -10,7 +10,7 @@ from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.models.base import Verified, Verifier
 from draftcell.ports import Clock, Timer
-from draftcell.verifier.messages import Demand, Slice, Terms
+from draftcell.verifier.messages import Slice, Terms, WorkerDemand
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
 from draftcell.verifier.shares import (
     MOST_EXCESS,
@@ -39,7 +39,7 @@ class Owner:
         self._packer = Packer(verifier)
         self._tenants: dict[int, Tenant] = {}
         self._lives = count()
-        self._demands = [Demand()] * workers
+        self._demands = [WorkerDemand()] * workers
         self._rooms = [0] * workers  # the most that each may be filling
         self._excess = [1.0] * workers  # see `rest_s`
         self._running = self._cached = 0
@@ -59,7 +59,7 @@ class Owner:
         """Its slices are dropped, and so is the text that only it counted on."""
         self._packer.evict(tenant := self._tenants.pop(worker))
         self._invited.pop(tenant, None)
-        self._demands[worker], self._rooms[worker] = Demand(), 0
+        self._demands[worker], self._rooms[worker] = WorkerDemand(), 0
         self._feed()
 
     def submit(self, worker: int, given: Slice) -> None:
@@ -71,7 +71,7 @@ class Owner:
             excess, batch_s = self._excess[worker], self._cost.fixed_s
             self._invite(tenant, len(given.rows), rest_s(self._demands, worker, excess, batch_s))
 
-    def terms(self, worker: int, demand: Demand) -> Terms:
+    def terms(self, worker: int, demand: WorkerDemand) -> Terms:
         self._demands[worker], cost = demand, self._cost
         self._feed()  # in case slices have waited for a probe
         if demand.probe:

@@ -18,7 +18,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_BYTES
-from draftcell.verifier.messages import Demand, Row, Slice, Terms
+from draftcell.verifier.messages import Row, Slice, Terms, WorkerDemand
 
 REVIEW_EVERY_S = 0.05
 MOST_REQUESTS = 8 * MAX_SEATS  # that the owner keeps for a verifier with no cache, which need not be told to forget
@@ -29,7 +29,7 @@ class OwnerPort(Protocol):
 
     def submit(self, given: Slice) -> None: ...
 
-    def demand(self, demand: Demand) -> None: ...
+    def demand(self, demand: WorkerDemand) -> None: ...
 
 
 class Facts(Struct, frozen=True):
@@ -150,7 +150,7 @@ class SharedVerifier:
         coming = self.prefill.queue.moving_phones * (now < self.prefill.queue.moving_until)
         of_cache = room, budget.wanted_limits(now), probe, budget.refusals
         haste = self.prefill.first_rank(now) if prefill else Rank.NONE, now < pace.behind_until
-        self._port.demand(Demand(max(sessions, 0), guests, *of_cache, prefill, bears, coming, away, *haste))
+        self._port.demand(WorkerDemand(max(sessions, 0), guests, *of_cache, prefill, bears, coming, away, *haste))
 
     def adopt(self, terms: Terms) -> None:
         """The room for sessions that it has admitted is never given up."""

@@ -5,14 +5,14 @@ from statistics import fmean
 
 from draftcell.protocol.lending import Rank
 from draftcell.replication.timing import LATE_S
-from draftcell.verifier.messages import Demand
+from draftcell.verifier.messages import WorkerDemand
 
 ROUND_S = 0.035  # a longer round has fewer plans and saves, and staler drafts. See journal/hub.md.
 LEAST_PART = 1 / 4  # of an equal share, so that a few riders need not wait out a crowd's whole round
 MOST_EXCESS = 2  # see `rest_s`
 
 
-def time_shares(demands: Sequence[Demand]) -> list[float]:
+def time_shares(demands: Sequence[WorkerDemand]) -> list[float]:
     """In proportion to sessions, so that a round of turns takes as long in every cell.
 
     Those on helpers count too. Otherwise a cell that lent some would lose their slots, and so lend more and more.
@@ -36,7 +36,7 @@ def _at_least(counts: Sequence[int]) -> list[float]:
     return [max(count, LEAST_PART * sum(counts) / len(counts), 1) for count in counts]
 
 
-def prefill_speedup(demands: Sequence[Demand], worker: int, shares: Sequence[float]) -> float:
+def prefill_speedup(demands: Sequence[WorkerDemand], worker: int, shares: Sequence[float]) -> float:
     """Workers lend the time for prefill that they cannot fill to those that can, as far as their deadlines bear it.
     Otherwise a quiet cell's long prompt would have only that cell's small share."""
     if demands[worker].prefill < 1:
@@ -48,7 +48,7 @@ def prefill_speedup(demands: Sequence[Demand], worker: int, shares: Sequence[flo
     return (1 + bearable * lent / sum(busy.values())) * _in_order(demands, busy)[worker] / shares[worker]
 
 
-def _in_order(demands: Sequence[Demand], shares: dict[int, float]) -> dict[int, float]:
+def _in_order(demands: Sequence[WorkerDemand], shares: dict[int, float]) -> dict[int, float]:
     """The time of the workers that can fill theirs, moved towards the order that one queue would have.
 
     Where a phone waits, workers with the most pressing text even theirs out, and the others give them half. Each gives
@@ -68,7 +68,7 @@ def _in_order(demands: Sequence[Demand], shares: dict[int, float]) -> dict[int, 
     return {each: share - given.get(each, 0.0) + gain * (each in takers) for each, share in shares.items()}
 
 
-def rest_s(demands: Sequence[Demand], worker: int, excess: float, batch_s: float) -> float:
+def rest_s(demands: Sequence[WorkerDemand], worker: int, excess: float, batch_s: float) -> float:
     """Between two of its slices. A slice has whole slots, so on a small verifier it takes `excess` times its share.
 
     The others count on that time, so it gives it back whenever one of them is behind.
@@ -82,7 +82,7 @@ def round_batches(shares: Sequence[float], batch_s: float) -> int:
     return max(min(int(ROUND_S / batch_s), int(1.1 / max(shares))), 1)
 
 
-def cache_shares(demands: Sequence[Demand], tokens: int) -> list[int]:
+def cache_shares(demands: Sequence[WorkerDemand], tokens: int) -> list[int]:
     """Every worker's first want is met before any second one, and so on. The rest is divided equally.
 
     The smallest of a kind go first. Were all to go a little short, none would have room for a whole new text.

@@ -20,7 +20,7 @@ from draftcell.protocol.packed import read_phone
 from draftcell.protocol.workers import Workers
 from draftcell.server.front.shared import RESTARTING
 from draftcell.settings import Fleet
-from draftcell.verifier.messages import Demand, Slice
+from draftcell.verifier.messages import Slice, WorkerDemand
 from draftcell.verifier.owner import Owner
 from draftcell.verifier.shared import Facts, SharedVerifier
 
@@ -36,13 +36,13 @@ class ToOwner:
         self._owner, self._number = owner, number
         self._process, self._parent = process, parent or process
         self.down = partial(process.run_after, HOP_S, self)
-        self.share = SharedVerifier(self, verifier, Facts.of(verifier), owner.terms(number, Demand()), process)
+        self.share = SharedVerifier(self, verifier, Facts.of(verifier), owner.terms(number, WorkerDemand()), process)
         owner.join(number, partial(self._tell, self.share.verified), partial(self._tell, self.share.invite))
 
     def submit(self, given: Slice) -> None:
         self._up(partial(self._owner.submit, self._number, given))
 
-    def demand(self, demand: Demand) -> None:
+    def demand(self, demand: WorkerDemand) -> None:
         self._up(lambda: self.down(partial(self.share.adopt, self._owner.terms(self._number, demand))))
 
     def _tell(self, method: Callable[[Any], object], news: object) -> None:

@@ -21,7 +21,7 @@ from draftcell.server.hub.peer_links import HeldLinks
 from draftcell.server.hub.reader import Declared, pieces_of
 from draftcell.server.keeper import Order
 from draftcell.settings import Fleet
-from draftcell.verifier.messages import Demand, Slice
+from draftcell.verifier.messages import Slice, WorkerDemand
 
 if TYPE_CHECKING:
     from draftcell.server.hub.parent import Parent
@@ -122,7 +122,7 @@ class Calls:
     def submit(self, data: bytes) -> None:
         self._parent.owner.submit(self._life.number, decode(data))
 
-    def demand(self, demand: Demand) -> None:
+    def demand(self, demand: WorkerDemand) -> None:
         self._life.silent_s = 0.0
         self._life.channel.tell("adopt", self._parent.owner.terms(self._life.number, demand))
 

@@ -48,7 +48,7 @@ from draftcell.server.keeper import Keeper
 from draftcell.server.signals import Signals
 from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
-from draftcell.verifier.messages import Demand
+from draftcell.verifier.messages import WorkerDemand
 from draftcell.verifier.owner import Owner
 from draftcell.verifier.shared import Facts
 
@@ -133,7 +133,7 @@ class Parent:
             number,
             self._clock.offset_s,
             Facts.of(self.verifier),
-            self.owner.terms(number, Demand()),
+            self.owner.terms(number, WorkerDemand()),
             self._binding.lineage,
             self._binding.expected,
             self.erasures.known,

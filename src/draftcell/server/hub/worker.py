@@ -43,7 +43,7 @@ from draftcell.server.keeper import Obey
 from draftcell.server.reload import Reloader
 from draftcell.settings import Fleet, ModelSettings
 from draftcell.streams import finish_log
-from draftcell.verifier.messages import Demand, Slice, Terms
+from draftcell.verifier.messages import Slice, Terms, WorkerDemand
 from draftcell.verifier.shared import SharedVerifier
 
 NO_FRONT = 0  # as a process id, since the parent reports on the fronts
@@ -64,7 +64,7 @@ class FromWorker:
     def submit(self, given: Slice) -> None:
         self._channel.tell("submit", encode(given))
 
-    def demand(self, demand: Demand) -> None:
+    def demand(self, demand: WorkerDemand) -> None:
         self._channel.tell("demand", demand)
 
     def load_erasures(self) -> bytes:
