@@ -29,7 +29,7 @@ class Slice(Struct, array_like=True, gc=False):
 
 
 class WorkerDemand(Struct, frozen=True):
-    """It is answered with `Terms`. A worker sends the next only once it has those."""
+    """It is answered with `WorkerTerms`. A worker sends the next only once it has those."""
 
     sessions: int = 0  # of its own cells, that this verifier checks
     guests: int = 0
@@ -45,7 +45,7 @@ class WorkerDemand(Struct, frozen=True):
     behind: bool = False  # an admitted phone waits for prefill, or is near its deadline
 
 
-class Terms(Struct, frozen=True):
+class WorkerTerms(Struct, frozen=True):
     slots: int  # in a slice
     costs_s: tuple[float, float, float, float]  # of a slice: fixed, and by sequence, drafted token and prefilled token
     most_prefill: int

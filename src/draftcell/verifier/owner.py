@@ -10,7 +10,7 @@ from draftcell.engine.prefill.state import Prefill, slots
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.models.base import Verified, Verifier
 from draftcell.ports import Clock, Timer
-from draftcell.verifier.messages import Slice, Terms, WorkerDemand
+from draftcell.verifier.messages import Slice, WorkerDemand, WorkerTerms
 from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
 from draftcell.verifier.shares import (
     MOST_EXCESS,
@@ -71,7 +71,7 @@ class Owner:
             excess, batch_s = self._excess[worker], self._cost.fixed_s
             self._invite(tenant, len(given.rows), rest_s(self._demands, worker, excess, batch_s))
 
-    def terms(self, worker: int, demand: WorkerDemand) -> Terms:
+    def terms(self, worker: int, demand: WorkerDemand) -> WorkerTerms:
         self._demands[worker], cost = demand, self._cost
         self._feed()  # in case slices have waited for a probe
         if demand.probe:
@@ -84,7 +84,7 @@ class Owner:
         by_size_s = cost.per_sequence_s / share, cost.per_token_s / share, cost.prefill_token_s / share
         size = max(round(due := cost.max_batch * batches * share), min(cost.max_batch, 2))
         self._excess[worker] = size / due
-        return Terms(
+        return WorkerTerms(
             slots=size,
             costs_s=(cost.fixed_s * batches, *by_size_s),
             most_prefill=max(int(min(cost.most_prefill, self._verifier.max_batch_tokens * batches) * share), 1),

@@ -18,7 +18,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_BYTES
-from draftcell.verifier.messages import Row, Slice, Terms, WorkerDemand
+from draftcell.verifier.messages import Row, Slice, WorkerDemand, WorkerTerms
 
 REVIEW_EVERY_S = 0.05
 MOST_REQUESTS = 8 * MAX_SEATS  # that the owner keeps for a verifier with no cache, which need not be told to forget
@@ -51,12 +51,12 @@ class Facts(Struct, frozen=True):
 class SliceCost(VerifierCost):
     """The owner fits the cost. This learns only how much longer slices take than the terms say."""
 
-    def __init__(self, terms: Terms) -> None:
+    def __init__(self, terms: WorkerTerms) -> None:
         super().__init__(terms.slots)
         self._overrun = 0.0
         self.adopt(terms)
 
-    def adopt(self, terms: Terms) -> None:
+    def adopt(self, terms: WorkerTerms) -> None:
         self.terms = terms
         self.max_batch = self.largest = terms.slots
         self.fixed_s, self.per_sequence_s, self.per_token_s, self.prefill_token_s = terms.costs_s
@@ -79,7 +79,7 @@ class SliceCost(VerifierCost):
 class SharedVerifier:
     """Fills `Verifier`. It owns the slices that are with the owner, and knows which requests the owner has."""
 
-    def __init__(self, port: OwnerPort, reader: RequestReader, facts: Facts, terms: Terms, clock: Clock) -> None:
+    def __init__(self, port: OwnerPort, reader: RequestReader, facts: Facts, terms: WorkerTerms, clock: Clock) -> None:
         self.max_batch, self.max_batch_tokens = terms.slots, facts.max_batch_tokens
         self.cache_tokens, self.context_tokens = facts.cache_tokens, facts.context_tokens
         self.cache_sequences = facts.cache_sequences
@@ -152,7 +152,7 @@ class SharedVerifier:
         haste = self.prefill.first_rank(now) if prefill else Rank.NONE, now < pace.behind_until
         self._port.demand(WorkerDemand(max(sessions, 0), guests, *of_cache, prefill, bears, coming, away, *haste))
 
-    def adopt(self, terms: Terms) -> None:
+    def adopt(self, terms: WorkerTerms) -> None:
         """The room for sessions that it has admitted is never given up."""
         self.asked_at, self.max_batch, cache = None, terms.slots, self.prefill.cache
         self.cost.adopt(terms)

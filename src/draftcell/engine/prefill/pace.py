@@ -21,8 +21,8 @@ class PrefillPace:
         self.allowed_s = inf  # for prefill, that the deadlines left in the last batch
         self.spare_s = inf  # what the queue left of that
         self.brief_until = -inf  # a cell is about to move, and its turns must find no long batch running
-        self.squeezed = False  # see `Terms`
-        self.behind_until = -inf  # see `Demand`
+        self.squeezed = False  # see `WorkerTerms`
+        self.behind_until = -inf  # see `WorkerDemand`
         self._cost = cost
         self._part = self._spent_s = 0.0  # on prefill: of its time lately, and in all
         self._needed = needed

@@ -11,7 +11,7 @@ from draftcell.records.store import Identity
 from draftcell.server.config import Launch
 from draftcell.server.hub.accepted import AcceptedFiles
 from draftcell.settings import Fleet
-from draftcell.verifier.messages import Terms
+from draftcell.verifier.messages import WorkerTerms
 from draftcell.verifier.shared import Facts
 
 
@@ -26,7 +26,7 @@ class Brief:
     number: int
     offset_s: float  # of the parent's clock
     facts: Facts
-    terms: Terms
+    terms: WorkerTerms
     lineage: Lineage
     expected: Identity
     erasures: bytes

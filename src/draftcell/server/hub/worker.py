@@ -43,7 +43,7 @@ from draftcell.server.keeper import Obey
 from draftcell.server.reload import Reloader
 from draftcell.settings import Fleet, ModelSettings
 from draftcell.streams import finish_log
-from draftcell.verifier.messages import Slice, Terms, WorkerDemand
+from draftcell.verifier.messages import Slice, WorkerDemand, WorkerTerms
 from draftcell.verifier.shared import SharedVerifier
 
 NO_FRONT = 0  # as a process id, since the parent reports on the fronts
@@ -174,7 +174,7 @@ class Worker:
     def invite(self, at: float) -> None:
         self._verifier.invite(at)
 
-    def adopt(self, terms: Terms) -> None:
+    def adopt(self, terms: WorkerTerms) -> None:
         self._verifier.adopt(terms)
 
     def crowded(self, part: float) -> None:
