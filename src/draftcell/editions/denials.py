@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from draftcell.settings import Fleet, RiderSettings
 
 
-class Denials(NamedTuple):
+class DenyList(NamedTuple):
     revoked: tuple[str, ...]
     origins: tuple[str, ...] | None
     riders: RiderSettings | None
@@ -17,7 +17,7 @@ class Denials(NamedTuple):
         return replace(fleet, **self._asdict())
 
 
-def denials_of(fleet: Fleet, *rivals: Fleet) -> Denials:
+def denials_of(fleet: Fleet, *rivals: Fleet) -> DenyList:
     """Editions that were made with no knowledge of each other have no order, so a name that any revokes is revoked."""
     revoked = tuple(dict.fromkeys(name for each in (fleet, *rivals) for name in each.revoked))
-    return Denials(revoked, fleet.origins, fleet.riders, fleet.lend)
+    return DenyList(revoked, fleet.origins, fleet.riders, fleet.lend)

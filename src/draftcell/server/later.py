@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.disk.files import write_durably
-from draftcell.editions.denials import Denials, denials_of
+from draftcell.editions.denials import DenyList, denials_of
 from draftcell.editions.edition import Edition, FleetFile, latest
 from draftcell.errors import UserError
 from draftcell.records.lineage import decoded
@@ -17,7 +17,7 @@ from draftcell.settings import edition_number
 
 FILE_NAME = "later-settings.json"
 
-Deny = Callable[[Denials], Awaitable[None]]
+Deny = Callable[[DenyList], Awaitable[None]]
 
 
 class Question(Struct):
@@ -50,7 +50,7 @@ class LaterEditions:
         self._denying = asyncio.Lock()
         self.rebase(file, taken, None)
 
-    def rebase(self, file: FleetFile, taken: Edition, in_force: Denials | None) -> None:
+    def rebase(self, file: FleetFile, taken: Edition, in_force: DenyList | None) -> None:
         """The server has started or reloaded, with that edition and those denials.
 
         A new edition ends the rivals of the last, or nothing could undo one that the store has lost since.
@@ -77,7 +77,7 @@ class LaterEditions:
         """The one to take. Any other was made with no knowledge of it."""
         return next((each for each in self._known if each.follows(self._taken)), None)
 
-    def denials(self) -> Denials:
+    def denials(self) -> DenyList:
         return denials_of(*map(self._file.fleet, [self.next or self._taken, *self._known]))
 
     @property

@@ -14,7 +14,7 @@ from draftcell.cell.standing import Standing
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
 from draftcell.disk.in_memory import folder_to_open
-from draftcell.editions.denials import Denials
+from draftcell.editions.denials import DenyList
 from draftcell.engine.batch_event import batch_event
 from draftcell.engine.runner import OnBatch
 from draftcell.errors import UserError
@@ -97,7 +97,7 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
         texts = {} if disk_only else files_for_phones(config.model.name, held.verifier.text)
         reloader = follow_files(config, node, held.store, phones, stack)
 
-        async def deny(denials: Denials) -> None:
+        async def deny(denials: DenyList) -> None:
             try:
                 await reloader.deny(denials)
             finally:

@@ -6,7 +6,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from draftcell.cell.node import Node
-from draftcell.editions.denials import Denials
+from draftcell.editions.denials import DenyList
 from draftcell.errors import UserError
 from draftcell.net.security import Security
 from draftcell.protocol.phone import File
@@ -56,7 +56,7 @@ class Reloader:
         logger.info("%s: reloaded%s%s", node.me.name, edition, later and f"; {later}")
         return later
 
-    async def deny(self, denials: Denials) -> None:
+    async def deny(self, denials: DenyList) -> None:
         """Put these over the settings in force. The origins are left to whoever owns the phones' port."""
         self._security.credentials.revoke(denials.revoked)
         self._node.reload(denials.over(self._node.resources.fleet))

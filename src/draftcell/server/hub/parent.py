@@ -15,7 +15,7 @@ from draftcell.cell.standing import Standing
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import share_folder
 from draftcell.disk.in_memory import folder_to_open
-from draftcell.editions.denials import Denials
+from draftcell.editions.denials import DenyList
 from draftcell.errors import UserError
 from draftcell.models.base import Verifier
 from draftcell.models.load import files_for_phones
@@ -175,7 +175,7 @@ class Parent:
             self._put_in_force(fleet)
         return self.fronts[0].files
 
-    async def deny(self, denials: Denials) -> None:
+    async def deny(self, denials: DenyList) -> None:
         """Put these over the settings in force. Every process has done all that it can before any error is raised."""
         if (fleet := denials.over(self._fleet)) != self._fleet:
             self._put_in_force(fleet)

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from draftcell.cell.node import Node
 from draftcell.disk.folder import DataFolder, FolderPart
-from draftcell.editions.denials import Denials
+from draftcell.editions.denials import DenyList
 from draftcell.models.base import RequestReader, Verified
 from draftcell.models.load import STAND_IN, load_verifier
 from draftcell.net.process import crash
@@ -162,7 +162,7 @@ class Worker:
         self.report()
         return later
 
-    async def deny(self, denials: Denials) -> None:
+    async def deny(self, denials: DenyList) -> None:
         await self._reloader.deny(denials)
 
     def status(self) -> ServerStatus:
