@@ -68,7 +68,7 @@ def _load(helper: Helper) -> Load:
     return Load(slots(speed), speed.batch_s, helper.sessions, round(helper.round_s * speed.turns_s))
 
 
-class Layout(NamedTuple):
+class Neighbourhood(NamedTuple):
     """What one edition of the fleet file says of a cell's neighbourhood."""
 
     fleet: Fleet
@@ -161,7 +161,7 @@ class Service:
         self._resources = resources
         self._links = links
         self._began_at = clock.time()
-        self._known_layout: Layout | None = None
+        self._known_layout: Neighbourhood | None = None
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
         )
@@ -440,7 +440,7 @@ class Service:
     def _nearby(self) -> list[str]:
         return self._layout().verifiers
 
-    def _layout(self) -> Layout:
+    def _layout(self) -> Neighbourhood:
         """By the fleet file as it is now. Reading that takes a walk over the whole fleet, so the answer is kept."""
         fleet, candidates = self._resources.fleet, self._context.candidates
         if self._known_layout is None or self._known_layout.fleet is not fleet:
@@ -449,7 +449,7 @@ class Service:
             else:
                 verifiers = [name for name in candidates if fleet.has_verifier(name)]
             homes = {cell.home for cell in fleet.cells if cell.id != self._context.cell}
-            self._known_layout = Layout(fleet, verifiers, homes)
+            self._known_layout = Neighbourhood(fleet, verifiers, homes)
         return self._known_layout
 
     def _shape(self) -> tuple[float, int, bool]:
