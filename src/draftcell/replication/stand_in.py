@@ -15,7 +15,7 @@ from draftcell.replication.follower import Follower
 from draftcell.replication.site import Site
 
 
-class Offer(NamedTuple):
+class StandInOffer(NamedTuple):
     standby: Member
     reserve: Member
 
@@ -30,7 +30,7 @@ class StandIn:
     def __init__(self, context: Context, primary: _Primary) -> None:
         self._context = context
         self._primary = primary
-        self._offer: Offer | None = None
+        self._offer: StandInOffer | None = None
         self._since = 0  # the first write that says so
         self._agreed = False
         self._asked: dict[str, Member] = {}  # the standbys that may still go by some offer
@@ -63,7 +63,7 @@ class StandIn:
         elif follower.progress(standby):
             self._agreed = self._context.cover.agree(record, standby, reserve)
 
-    def _choose(self) -> Offer | None:
+    def _choose(self) -> StandInOffer | None:
         """A stand-in that has failed would block the standby's takeover, so it goes as soon as that can be told."""
         primary, record = self._primary, self._primary.membership.record
         if not record.lone or primary.site.needed:
@@ -74,7 +74,7 @@ class StandIn:
         if standby.name not in fit or not (offer or primary.membership.trouble):
             return offer
         offers = [
-            Offer(standby, member)
+            StandInOffer(standby, member)
             for name in record.candidates
             if name in fit and name != standby.name and (member := fit[name].member)
         ]
