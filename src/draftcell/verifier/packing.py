@@ -40,11 +40,11 @@ class Tenant:
     invite: Callable[[float], object]  # to have its next slice here by that time, and no sooner than it must
     known: dict[bytes, tuple[bytes, SharedPart | None]] = field(default_factory=dict)
     requests: dict[bytes, Request] = field(default_factory=dict)  # that its next rows may leave out
-    unanswered: "deque[Pending]" = field(default_factory=deque)
+    unanswered: "deque[PendingSlice]" = field(default_factory=deque)
 
 
 @dataclass(slots=True, eq=False)
-class Pending:
+class PendingSlice:
     """A slice, which may run over more than one batch."""
 
     tenant: Tenant
@@ -59,7 +59,7 @@ class Pending:
 class Packed:
     tokens: int  # that it still has room for
     jobs: dict[bytes, Job] = field(default_factory=dict)  # by their workers' keys
-    spans: list[tuple[Pending, list[int]]] = field(default_factory=list)  # the row of each job, in order
+    spans: list[tuple[PendingSlice, list[int]]] = field(default_factory=list)  # the row of each job, in order
 
 
 class Packer:
@@ -68,11 +68,11 @@ class Packer:
     def __init__(self, verifier: Verifier) -> None:
         self.rows = 0  # that wait
         self._verifier = verifier
-        self._queue: deque[Pending] = deque()
+        self._queue: deque[PendingSlice] = deque()
         self._parts: dict[bytes, SharedPart] = {}
 
     def add(self, tenant: Tenant, given: Slice) -> None:
-        self._queue.append(pending := Pending(tenant, given.forgotten, given.rows, [NOTHING] * len(given.rows)))
+        self._queue.append(pending := PendingSlice(tenant, given.forgotten, given.rows, [NOTHING] * len(given.rows)))
         self.rows += len(given.rows)
         if given.rows:
             tenant.unanswered.append(pending)
@@ -81,7 +81,7 @@ class Packer:
         self._queue = deque(pending for pending in self._queue if pending.tenant is not tenant)
         self.rows = sum(len(pending.rows) - pending.taken for pending in self._queue)
         tenant.unanswered.clear()
-        self._queue.appendleft(Pending(tenant, list(tenant.known), [], []))  # others may count on its queued drops
+        self._queue.appendleft(PendingSlice(tenant, list(tenant.known), [], []))  # others may count on its queued drops
 
     def pack(self) -> Packed:
         batch = Packed(self._verifier.max_batch_tokens)
@@ -89,7 +89,7 @@ class Packer:
             self._queue.popleft()
         return batch
 
-    def _forget(self, pending: Pending, batch: Packed) -> bool:
+    def _forget(self, pending: PendingSlice, batch: Packed) -> bool:
         """False if the batch may need one of those keys, since a drop would reach the verifier before it."""
         if batch.jobs and any(key in batch.jobs or key in self._parts for key in pending.forgotten):
             return False
@@ -105,7 +105,7 @@ class Packer:
         pending.forgotten = []
         return True
 
-    def _take(self, pending: Pending, batch: Packed) -> bool:
+    def _take(self, pending: PendingSlice, batch: Packed) -> bool:
         """False if some of its rows are left for the next batch."""
         tenant, jobs, places, slots = pending.tenant, batch.jobs, [], self._verifier.max_batch
         first = place = pending.taken
