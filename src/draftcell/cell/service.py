@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from draftcell.cell.handover import evidence, rule
 from draftcell.cell.handover.handover import Handover
 from draftcell.cell.handover.lag import Stalls
-from draftcell.cell.handover.reach import Reach
+from draftcell.cell.handover.reach import PhoneReach
 from draftcell.cell.handover.rule import QUICKER, STALLED_S, TOO_LONG_S, UNSHAPED_S, Load, Plight, far_slower, rides_out
 from draftcell.cell.handover.shortage import Shortage
 from draftcell.control.estimates.cost import LONGEST_WAIT_S, VerifierCost
@@ -194,7 +194,7 @@ class Service:
             self.scheduler, migrations, composer, self.guard, room, self.engines, rules
         )
         self.session_manager.board.tell_helpers = self._foretell
-        self.reach = Reach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
+        self.reach = PhoneReach(links, self._seated, self._drafting_s, self._asking_s, clock.time())
         self.handover = Handover(context, primary, self.reach, self.guard, self._checkers)
         self.borrower = Borrower(context, self.scheduler, self.helpers, resources.loop)
         self._counts = deque([(clock.time(), meter.tokens)])

@@ -9,7 +9,7 @@ from math import inf
 
 from draftcell.cell.handover import rule
 from draftcell.cell.handover.homecoming import USUAL_S, Crowds
-from draftcell.cell.handover.reach import Reach
+from draftcell.cell.handover.reach import PhoneReach
 from draftcell.cell.handover.rule import OVERFULL, SWAMPED, Plight
 from draftcell.cell.handover.successors import STRAGGLERS_S, Successor, Successors
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
@@ -41,7 +41,7 @@ class Handover:
     """Owns the cell's cooldown and the progress of a handover, during one epoch."""
 
     def __init__(
-        self, context: Context, primary: Primary, reach: Reach, guard: Guard, hosts: Callable[[], dict[bytes, str]]
+        self, context: Context, primary: Primary, reach: PhoneReach, guard: Guard, hosts: Callable[[], dict[bytes, str]]
     ) -> None:
         self.successors = Successors(context, primary)
         self.held = ""  # why a planned handover is not being made

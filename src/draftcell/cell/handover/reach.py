@@ -52,7 +52,7 @@ def answering(links: Links, phones: Sequence[str], now: float) -> bool:
     return 2 * sum(at > now - ABSENT_S for at in heard.values()) >= max(len(heard), 1)
 
 
-class Reach:
+class PhoneReach:
     """A primary's side. Owns a sample of its phones, and since when each has been silent."""
 
     def __init__(
