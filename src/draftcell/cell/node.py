@@ -24,7 +24,7 @@ from draftcell.cell.reminders import Reminders
 from draftcell.cell.removals import Removals
 from draftcell.cell.service import Resources
 from draftcell.cell.sought import SoughtReplies
-from draftcell.cell.standing import Standing
+from draftcell.cell.standing import ServerStanding
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.cpu import COPIED
 from draftcell.engine.lending.lender import Lender
@@ -191,10 +191,10 @@ class Node:
         self.resources.stopping |= stopping
 
     @property
-    def standing(self) -> Standing:
-        return Standing(self.resources.draining, self._emptied, self._piloted)
+    def standing(self) -> ServerStanding:
+        return ServerStanding(self.resources.draining, self._emptied, self._piloted)
 
-    def succeed(self, standing: Standing) -> None:
+    def succeed(self, standing: ServerStanding) -> None:
         """Call before its first tick."""
         if standing.draining:
             self.drain()

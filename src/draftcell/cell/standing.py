@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 
-class Standing(NamedTuple):
+class ServerStanding(NamedTuple):
     """It lasts as long as the server runs, so a worker gets that of the one before it."""
 
     draining: bool = False

@@ -10,7 +10,7 @@ from functools import partial
 from typing import NamedTuple
 
 from draftcell.cell.node import Node
-from draftcell.cell.standing import Standing
+from draftcell.cell.standing import ServerStanding
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import DataFolder
 from draftcell.disk.in_memory import folder_to_open
@@ -189,7 +189,7 @@ def start_node(
     ports = clock, network, disk, erasures, records, verifier, security.credentials
     former = former_candidates(launch.data)
     node = Node(launch.name, new_start(), fleet, *ports, on_batch, former, worker, config.model)
-    node.succeed(Standing(piloted=config.pilot))
+    node.succeed(ServerStanding(piloted=config.pilot))
     stack.callback(node.stop)
     stack.callback(clock.stop)
     if disk.full:

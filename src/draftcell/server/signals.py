@@ -9,7 +9,7 @@ from typing import NoReturn
 
 import msgspec
 
-from draftcell.cell.standing import Standing
+from draftcell.cell.standing import ServerStanding
 from draftcell.streams import finish_log
 
 STANDING = "DRAFTCELL_STANDING"  # in the environment, from one start of a process to the next
@@ -23,8 +23,8 @@ class Signals(asyncio.Queue[signal.Signals]):
 
     def __init__(self) -> None:
         super().__init__()
-        handed = msgspec.json.decode(os.environ.pop(STANDING, "[]"), type=Standing)
-        self.standing: Callable[[], Standing] = lambda: handed
+        handed = msgspec.json.decode(os.environ.pop(STANDING, "[]"), type=ServerStanding)
+        self.standing: Callable[[], ServerStanding] = lambda: handed
 
     def catch(self, number: signal.Signals) -> None:
         asyncio.get_running_loop().add_signal_handler(number, self._caught, number)

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from draftcell.cell.standing import Standing
+from draftcell.cell.standing import ServerStanding
 from draftcell.net.rider_keys import KeysInUse
 from draftcell.protocol.phone import File
 from draftcell.protocol.workers import Workers
@@ -31,4 +31,4 @@ class Brief:
     expected: Identity
     erasures: bytes
     files: dict[str, File]
-    standing: Standing
+    standing: ServerStanding

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from draftcell.cell.standing import Standing
+from draftcell.cell.standing import ServerStanding
 from draftcell.errors import UserError
 from draftcell.net.rider_keys import KeysInUse
 from draftcell.protocol.phone import File, Request
@@ -41,7 +41,7 @@ class Life:
         self.started = False  # it has a node, which other servers may call
         self.ready = False  # it takes phones and an operator's calls
         self.briefed = self.outdated = False
-        self.standing = Standing()
+        self.standing = ServerStanding()
         self.coming: dict[bytes, Request] = {}  # the replies that it may have to take over
         self.drained = self.running_out = False  # in a drain
         self.silent_s = 0.0  # while the parent itself was running
@@ -126,7 +126,7 @@ class Calls:
         self._life.silent_s = 0.0
         self._life.channel.tell("adopt", self._parent.owner.terms(self._life.number, demand))
 
-    def stands(self, standing: Standing, drained: bool, running_out: bool) -> None:
+    def stands(self, standing: ServerStanding, drained: bool, running_out: bool) -> None:
         self._life.standing, self._life.drained, self._life.running_out = standing, drained, running_out
 
     def has_keys(self, keys: KeysInUse) -> None:

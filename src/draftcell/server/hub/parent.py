@@ -11,7 +11,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from draftcell.cell.standing import Standing
+from draftcell.cell.standing import ServerStanding
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.disk.folder import share_folder
 from draftcell.disk.in_memory import folder_to_open
@@ -122,7 +122,7 @@ class Parent:
                 task.cancel()
         await crew.stop()
 
-    def brief(self, number: int, standing: Standing) -> Brief:
+    def brief(self, number: int, standing: ServerStanding) -> Brief:
         return Brief(
             dataclasses.replace(self._config.launch, data=self._data),
             self._fleet,
