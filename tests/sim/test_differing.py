@@ -97,7 +97,8 @@ def test_a_recovery_keeps_what_was_shown_whichever_disk_leads_it(stale_disk_lead
 def test_the_judge_notices_texts_that_were_joined(monkeypatch):
     monkeypatch.setattr(Session, "contradicts", lambda *_: False)
     monkeypatch.setattr(Session, "begins_with", lambda session, length, _: length <= len(session.tokens))
-    monkeypatch.setattr("draftcell.cell.handover.riders.Riders.resume", lambda *_: None)  # or a phone notices first
+    # Or a phone notices first.
+    monkeypatch.setattr("draftcell.cell.handover.riders.HandedRiders.resume", lambda *_: None)
     sim = wavering(LONG_REPLIES)
     leave_a_stale_disk(sim)[1]()
     sim.settle()

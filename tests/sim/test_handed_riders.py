@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from sim.test_notices import App
 from simulated import LONG, Probe, events, fleet, flowing, running, stored, target
 
-from draftcell.cell.handover.riders import Riders, resumes
+from draftcell.cell.handover.riders import HandedRiders, resumes
 from draftcell.client.phone import Phone
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.protocol import phone as wire
@@ -44,7 +44,7 @@ def test_a_reply_goes_on_from_its_start_though_its_phone_has_not_resumed(round_t
 
 def test_a_phone_takes_the_answers_that_were_asked_for_it(monkeypatch):
     sim = running({"count": 2, "reply_tokens": 3000})
-    monkeypatch.setattr(Riders, "repeats", lambda riders, link, message, now: isinstance(message, wire.Resume))
+    monkeypatch.setattr(HandedRiders, "repeats", lambda riders, link, message, now: isinstance(message, wire.Resume))
     drain(sim)
     sim.run_for(0.5)
     assert len(flowing(sim, 1)) == 2
@@ -70,7 +70,7 @@ def test_a_phone_that_has_spoken_for_itself_is_not_resumed(monkeypatch, word):
     spares = {name: Probe(sim, machine) for name, machine in sim.machines.items()}
     spares["s0"].ask(LONG)
     with monkeypatch.context() as late:
-        late.setattr(Riders, "resume", lambda riders, now: None)
+        late.setattr(HandedRiders, "resume", lambda riders, now: None)
         drain(sim)
         (probe := spares[sim.primary().name]).send(word)
         sim.run_for(0.2)
@@ -237,7 +237,7 @@ def test_a_phone_whose_admission_comes_after_the_handover_takes_no_ack_beyond_it
 
     with monkeypatch.context() as slow:
         slow.setattr(Phone, "answered", delayed)
-        slow.setattr(Riders, "repeats", lambda riders, link, message, now: isinstance(message, wire.Ask))
+        slow.setattr(HandedRiders, "repeats", lambda riders, link, message, now: isinstance(message, wire.Ask))
         sim.run_for(0.3)
         drain(sim)
         sim.run_for(0.6)

@@ -60,7 +60,7 @@ class Cell:
         self.connections: dict[str, list[PhoneConnection]] = {}
         self.relay = Relay(context, self.connections)
         self._relayed = RelayedPhones(context, resources.listener, self.connections)
-        self._riders: riders.Riders | None = None  # for the first moments after a planned handover to this server
+        self._riders: riders.HandedRiders | None = None  # for the first moments after a planned handover to this server
         self._handing_over = ""  # the primary that last asked this server to take the cell
         self._departures = Departures(context, resources, self._moved_on)
         self._syncs = Syncs()
@@ -392,7 +392,7 @@ class Cell:
         if planned and request:
             scheduler, now = self.service.scheduler, self.context.clock.time()
             scheduler.placement.handed(request.hosts, self._handing_over, self.context.me.name, now)
-            self._riders = riders.Riders(self.connections, scheduler, self.service.session_manager, now)
+            self._riders = riders.HandedRiders(self.connections, scheduler, self.service.session_manager, now)
         for phone in self.connections:
             self._locate(phone)
         return self.service.session_manager

@@ -31,7 +31,7 @@ def resumes(scheduler: CellScheduler, now: float) -> dict[str, Resume]:
     return owed
 
 
-class Riders:
+class HandedRiders:
     """A new primary's side. Owns the resumes that the last one has made, until their phones speak for themselves."""
 
     def __init__(self, links: Links, scheduler: CellScheduler, sessions: SessionManager, now: float) -> None:
