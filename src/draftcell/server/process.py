@@ -58,7 +58,7 @@ DIAL_WITHIN_S = 2.0
 PLACED_WITHIN_S = 3.0
 
 
-class Holdings(NamedTuple):
+class NodeParts(NamedTuple):
     """What a node runs on. A server of one process owns them, and a worker has shares of its parent's."""
 
     verifier: Verifier
@@ -149,7 +149,7 @@ def follow_files(
 
 async def _take_holdings(
     config: Config, trial: TrialRecord, clock: RealClock, stack: contextlib.AsyncExitStack, signals: Signals
-) -> Holdings:
+) -> NodeParts:
     launch, fleet = config.launch, config.fleet
     verifier = NoVerifier() if config.server.disk_only else await trial.load_verifier(config.model, clock, launch.name)
     store = open_store(fleet.records, config.number)
@@ -163,7 +163,7 @@ async def _take_holdings(
     trial.save()
     erasures = ErasureLog(data)
     stack.callback(asyncio.create_task(erasures.run()).cancel)
-    return Holdings(verifier, store, binding, records, disk, erasures)
+    return NodeParts(verifier, store, binding, records, disk, erasures)
 
 
 def new_start() -> int:
@@ -173,7 +173,7 @@ def new_start() -> int:
 def start_node(
     config: Config,
     clock: RealClock,
-    held: Holdings,
+    held: NodeParts,
     obey: Obey,
     stack: contextlib.AsyncExitStack,
     on_batch: OnBatch | None,

@@ -115,7 +115,7 @@ class Worker:
         stack.push_async_callback((records := CellRecords(store, binding)).close)
         part = FolderPart(lambda cell: brief.workers.of(cell) == brief.number, self._life.fileno())
         stack.callback((disk := DataFolder(launch.data, fleet.retention_s, partial(_end, DAMAGED), part)).close)
-        holdings = process.Holdings(self._verifier, store, binding, records, disk, parent)
+        holdings = process.NodeParts(self._verifier, store, binding, records, disk, parent)
         self._node = process.start_node(config, clock, holdings, self._obey, stack, None, (brief.workers, brief.number))
         parent.ages_s = lambda packed: self._node.erasures.ages_s(packed, clock.time())
         self._reloader = process.follow_files(config, self._node, store, parent, stack)
