@@ -31,7 +31,7 @@ from draftcell.protocol.phone import Admit, Ask, Request, Status
 from draftcell.replication.cover import Cover
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.stand_in import StandIn
-from draftcell.sessions.births import Births
+from draftcell.sessions.births import KnownBirths
 from draftcell.settings import ControlSettings
 
 SHORT = Request("Where is the exit?", 2, 5)
@@ -261,7 +261,7 @@ def test_an_erasure_may_not_take_a_reply_that_its_primary_could_show_to_be_later
     Custody(sim, sound=True)
     sim.run_for(3)
     if not sparing:
-        monkeypatch.setattr(Births, "spare", lambda *_: False)
+        monkeypatch.setattr(KnownBirths, "spare", lambda *_: False)
     heal = sim.store.cut_off(None)
     sim.erasures.begin("probe", ERASURE)
     put(sim.store, ERASURE)
@@ -324,7 +324,7 @@ def finished_before_its_primary_died(sim):
 def test_nor_one_whose_age_that_primary_was_sure_to_have_been_told(script, sparing, monkeypatch):
     sim, heal = after_an_unheard_erasure(before_s=100)
     if not sparing:
-        monkeypatch.setattr(Births, "spare", lambda *_: False)
+        monkeypatch.setattr(KnownBirths, "spare", lambda *_: False)
     script(sim)
     heal()
     with nullcontext() if sparing else found(Harm.LOST):

@@ -9,7 +9,7 @@ from simulated import LONG, Probe, running, stored, target
 
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
-from draftcell.sessions.births import Births
+from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.erasures import Erasures, owner
 
 ERASURE = owner("probe") + bytes(8)
@@ -162,7 +162,7 @@ def test_an_erasures_age_is_cut_once_however_many_servers_have_passed_it_on():
 
 
 def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
-    births = Births(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
+    births = KnownBirths(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
     asked, clock.time = births.now(), lambda: 160.0
     births.begin(b"session", 9.0, asked)
     assert births.age_s(b"session") == 70

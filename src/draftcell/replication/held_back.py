@@ -8,14 +8,14 @@ text come back.
 
 from draftcell.protocol.peer import Piece, Progress
 from draftcell.sessions import lines
-from draftcell.sessions.births import Births
+from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.table import Table
 
 
 class HeldBack:
     """Owns those texts for one cell, for as long as its copy takes no further write."""
 
-    def __init__(self, table: Table, births: Births) -> None:
+    def __init__(self, table: Table, births: KnownBirths) -> None:
         self._table = table
         self._births = births
         self._pieces: list[Piece] = []

@@ -33,7 +33,7 @@ from draftcell.replication.held_back import HeldBack
 from draftcell.replication.log_format import Absent, Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
-from draftcell.sessions.births import Births
+from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.erasures import Erasures, owners
 from draftcell.sessions.session import TOKEN_BYTES, Session, version_of
 from draftcell.sessions.table import Table
@@ -54,7 +54,7 @@ class SessionLog:
     def __init__(
         self, cell: int, disk: Disk, clock: Clock, stored: Stored, retention_s: int, erasures: Erasures | None = None
     ) -> None:
-        self.births = Births(clock)
+        self.births = KnownBirths(clock)
         self.table = Table(disk.archive(cell), erasures, self.births)
         self.held_back = HeldBack(self.table, self.births)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence

@@ -30,7 +30,7 @@ class Birth(NamedTuple):
     number: int
 
 
-class Births:
+class KnownBirths:
     """Owns what one process knows of that, for one cell."""
 
     def __init__(self, clock: Clock) -> None:

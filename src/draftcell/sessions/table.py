@@ -17,7 +17,7 @@ from draftcell.protocol.peer import OPERATOR, Head, Lines, Piece, Retention, Ver
 from draftcell.protocol.phone import Finish
 from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
-from draftcell.sessions.births import Births
+from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE, Session, version_of
@@ -34,7 +34,7 @@ class Table:
     """
 
     def __init__(
-        self, reader: ArchiveReader | None = None, erasures: Erasures | None = None, births: Births | None = None
+        self, reader: ArchiveReader | None = None, erasures: Erasures | None = None, births: KnownBirths | None = None
     ) -> None:
         self.sessions: dict[bytes, Session] = {}  # only those that have changed lately
         self.archive = Archive(reader)
