@@ -1,6 +1,7 @@
 """What tools, grammars and sampling rules cost, for small and large inputs: python benchmarks/decoding.py
 
-Times are of this thread's CPU. Logits are random, and every reply that ends under a schema is parsed.
+A grammar is compiled and followed in a process of its own, so a token's time is by the clock, and compiling is that
+process's CPU. Logits are random, and every reply that ends under a schema is parsed.
 """
 
 import json
@@ -29,21 +30,23 @@ def tools(count: int) -> list[Tool]:
 
 
 def timed(work):
-    start = time.thread_time()
-    return work(), (time.thread_time() - start) * 1000
+    start = time.perf_counter()
+    return work(), (time.perf_counter() - start) * 1000
 
 
 def choosing(title: str, temperature: float, rules: Decoding | None) -> None:
     chooser, reply, times = Chooser(text, VOCABULARY, exact=True), [], []
     request = Request("", int(rng.integers(2**62)), 1000, temperature, decoding=rules)
-    problem, compile_ms = timed(lambda: chooser.grammars.problem(rules.grammar) if rules and rules.grammar else "")
-    while len(reply) < 1000 and not text.end_tokens & {*reply[-1:]} and not problem:
+    problem, compile_s = chooser.grammars.trial(rules.grammar) if rules and rules.grammar else ("", 0.0)
+    assert not problem, problem
+    while len(reply) < 1000 and not text.end_tokens & {*reply[-1:]}:
         token, ms = timed(partial(chooser.choose, b"", rng.normal(0, 3, VOCABULARY).astype(np.float32), request, reply))
         reply.append(token)
         times.append(ms)
     if "schema" in title and reply[-1] in text.end_tokens:
         json.loads(reply_text(text, reply))
-    print(f"{title:<34}{compile_ms:>6.1f} ms to compile, {np.mean(times):.2f} ms a token, {max(times):.1f} at most")
+    each = f"{np.mean(times):.2f} ms a token, {max(times):.1f} at most"
+    print(f"{title:<34}{1000 * compile_s:>6.1f} ms to compile, {each}")
 
 
 def preparing(tool_count: int, turns: int) -> None:
