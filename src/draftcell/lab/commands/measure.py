@@ -3,22 +3,22 @@
 import asyncio
 import sys
 from contextlib import redirect_stdout
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from draftcell.cli.conform import PROMPT_TOKENS, REPLY_TOKENS, PromptTokens, ReplyTokens, conforms
+from draftcell.lab.commands.model_options import ModelFleet, ModelName, chosen_model
 from draftcell.lab.plan.costs import Costs, measure_costs
 from draftcell.models.load import load_verifier
 from draftcell.net.clock import RealClock
-from draftcell.settings import ModelSettings, load_fleet
+from draftcell.settings import ModelSettings
 
 
 def measure(
-    model: str | None = None,
+    model: ModelName = None,
     /,
     *,
-    fleet: Path | None = None,
+    fleet: ModelFleet = None,
     seed: int | None = None,
     prompt_tokens: PromptTokens = PROMPT_TOKENS,
     reply_tokens: ReplyTokens = REPLY_TOKENS,
@@ -32,10 +32,6 @@ def measure(
 
     Parameters
     ----------
-    model
-        A model's name, vllm:MODEL or plugin:NAME. The default is the fleet file's.
-    fleet
-        Take the settings under `[model]` from this fleet file.
     seed
         Repeat an earlier run's trials.
     prompt_tokens
@@ -43,8 +39,7 @@ def measure(
     reply_tokens
         The length of their longest reply.
     """
-    settings = load_fleet(fleet).model if fleet else ModelSettings()
-    settings = replace(settings, name=model or settings.name, absent=False)
+    settings = replace(chosen_model(model, fleet), absent=False)
     with redirect_stdout(sys.stderr):
         exact = conforms(settings, seed, prompt_tokens, reply_tokens)
     fingerprint, costs = asyncio.run(_costs(settings))

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from draftcell.cli.options import within
 from draftcell.engine.prefill.budget import NEW_PART
 from draftcell.errors import UserError
+from draftcell.lab.commands.model_options import ModelFleet, ModelName, chosen_model
 from draftcell.lab.plan import pooled
 from draftcell.lab.plan.costs import Costs, measure_costs
 from draftcell.lab.plan.riders import KINDS, Kind, Target, most_riders, with_prompts
@@ -24,7 +25,6 @@ from draftcell.lab.scenario.spec import Scenario, load_scenario
 from draftcell.models.load import load_drafter, load_tried_verifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import MAX_ADMITTED
-from draftcell.settings import ModelSettings, load_fleet
 from draftcell.textfile import read_text
 from draftcell.tomlfile import read_toml
 
@@ -32,10 +32,10 @@ MOST_STATION_ASKS_S = 1000
 
 
 def plan(
-    model: str | None = None,
+    model: ModelName = None,
     /,
     *,
-    fleet: Path | None = None,
+    fleet: ModelFleet = None,
     costs: Path | None = None,
     rate: Annotated[float, within(0.5, 1000)] = 5.0,
     first_token_s: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=600))] = 2.0,
@@ -62,10 +62,6 @@ def plan(
 
     Parameters
     ----------
-    model
-        A model's name, vllm:MODEL or plugin:NAME. The default is the fleet file's.
-    fleet
-        Take the settings under `[model]` from this fleet file.
     costs
         A file from `draftcell measure`, to plan for another machine's engine. No weights are then loaded here.
     rate
@@ -96,8 +92,7 @@ def plan(
         raise UserError("--drafter needs --samples; without them, the crowd's agreements are used")
     if samples is not None:
         read_samples(samples)  # so that a bad file is reported before a model is loaded
-    settings = load_fleet(fleet).model if fleet else ModelSettings()
-    settings, scenario = replace(settings, name=model or settings.name), load_scenario(crowd)
+    settings, scenario = chosen_model(model, fleet), load_scenario(crowd)
     system, prompt = (read_text(file).strip() if file else "" for file in (system_file, prompt_file))
     if prompt_file and (samples or scenario.replies):
         raise UserError("--prompt-file cannot go with samples or recorded replies, which have their own questions")
