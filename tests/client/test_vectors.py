@@ -31,6 +31,7 @@ SCRIPTS = {
         "packed",
         "seats",
         "shared",
+        "spares",
         "vouching",
     )
     for name, steps in load(file).items()

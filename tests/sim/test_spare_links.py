@@ -58,3 +58,36 @@ def test_a_draining_server_bridges_them_until_they_have_dialled_its_successor(mo
     sim.run_until(lambda: not old.process.alive, 8, "the drain to end")
     sim.conclude()
     assert epochs(sim) == 2
+
+
+PASSING = {"cell": 0, "count": 120, "questions": 1, "join_s": [0, 30], "reply_tokens": 100, "draft_tokens_s": 5}
+
+
+def spare_links(sim):
+    """The phones that have a link to any standby."""
+    standbys = (machine for machine in sim.members(0) if machine is not sim.primary())
+    return {phone for machine in standbys for phone in machine.node.cells[0].connections}
+
+
+def test_where_riders_ask_once_and_leave_only_those_who_stay_open_spare_links():
+    sim = running(LONG | {"count": 1, "join_s": 7}, PASSING, max_batch=64, fixed_ms=30, for_s=12)
+    assert len(sim.primary().node.cells[0].connections) > 5
+    assert spare_links(sim) == set()
+    sim.run_for(7)
+    assert spare_links(sim) == {"0"}
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause", "drain"])
+def test_riders_who_have_put_their_spare_links_off_ride_out_a_fault(kind):
+    sim = running(PASSING, max_batch=64, fixed_ms=30, for_s=12)
+    old = sim.primary()
+    assert spare_links(sim) == set()
+    sim.faults.inject(kind)
+    sim.run_for(6)
+    assert sim.primary() is not old
+    sim.conclude()
+
+
+def test_a_large_crowd_puts_no_spare_link_off(monkeypatch):
+    monkeypatch.setattr("draftcell.cell.spares.MOST_PHONES", 3)
+    assert spare_links(running(PASSING, max_batch=64, fixed_ms=30, for_s=12))

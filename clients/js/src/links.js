@@ -31,6 +31,8 @@ const STUCK_MS = 1000;
 const GUESS_MS = 1000;
 const TAKEOVER_MS = 1500;
 const SPARE_GAP_MS = 1000;
+// Of silence, after which spares are no longer put off.
+const SUSPECT_MS = 500;
 const TLS_SPARE_SPREAD_MS = 3000;
 const STRAIGHT_AFTER_MS = 200;
 const REDIAL_MS = { first: 400, other: 1200, silent: 2500, denied: 10_000 };
@@ -367,9 +369,19 @@ export class Links {
 
   #openSpare(url, now) {
     this.#spareAt ??= now + SPARE_GAP_MS + spreadMs(url);
-    if (now < this.#spareAt) return;
+    if (now < this.#spareAt || this.#putsSparesOff(now)) return;
     this.#spareAt = null;
     this.#open(url);
+  }
+
+  /**
+   * Where riders stay for only seconds, the primary lets a phone put its spares off. It opens them all the same if its
+   * handshakes are slow, or as soon as the primary may have failed.
+   */
+  #putsSparesOff(now) {
+    const { dialledAt, heardAt, status } = this.primary;
+    if (this.#links.size > 1 || this.#lookout.slow) return false;
+    return now < Math.min(dialledAt + (status.spares_ms ?? 0), heardAt + SUSPECT_MS);
   }
 
   #open(url, { beside = false } = {}) {

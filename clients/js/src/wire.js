@@ -111,6 +111,7 @@ const MESSAGES = [
     { doubt: count },
     { notice: str },
     { prefixes: wide },
+    { spares_ms: count },
   ],
   [17, "Admit", { ticket: count, session: bin }, { erasures: listOf(bin), cached: count, room: count }],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],

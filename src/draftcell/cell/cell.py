@@ -14,6 +14,7 @@ from draftcell.cell.handover.lag import Syncs
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.ridership import ridership_of
 from draftcell.cell.service import Resources, Service
+from draftcell.cell.spares import Spares
 from draftcell.control.estimates.cpu import ARRIVAL, ResumeCost
 from draftcell.engine.lending.placement import Cached
 from draftcell.engine.meter import CellMeter
@@ -64,13 +65,14 @@ class Cell:
         self._handing_over = ""  # the primary that last asked this server to take the cell
         self._departures = Departures(context, resources, self._moved_on)
         self._syncs = Syncs()
+        self._spares = Spares(self.connections)
         self._homecoming = Homecoming()
         self._consider_at = self._listen_at = 0.0
         self.unreached = False  # it gave the cell up because phones did not reach it, and they have not since
         self.unshaped_at = -math.inf  # when the shaper last failed it
         self.has_siblings = False  # other cells of the same home
         self._resources = resources
-        self._standing: tuple[peer.Record | None, bool, str] = (None, False, "")
+        self._standing: tuple[peer.Record | None, bool, str, int] = (None, False, "", 0)
         self._status = self._current_status()
         self._status_bytes = encode_status(self._status)
         self._rates = Rates(settings)
@@ -98,6 +100,7 @@ class Cell:
                 self._relayed.release_bridges(seats.by_phone, now)
                 own = replace(self.condition(), resumes_s=self._resume_cost.latest_s * len(self.connections))
                 service.consider_handover(now, own, bool(self._relayed), self._relayed.bridged)
+                self._review_spares(service, now)
         if now >= self._listen_at:
             self._listen_at = now + LATE_S
             self.relay.report_strays(now)
@@ -106,7 +109,7 @@ class Cell:
                 self._relayed.missed(phones, service.primary.membership.record.heirs)
         if self.unreached and reach.answering(self.connections, (), now):
             self.unreached = False  # the links have outlasted the cut, so no phone will arrive
-        standing = (self.replica.record, self.serving, self._notice)
+        standing = (self.replica.record, self.serving, self._notice, self._spares.put_off_ms)
         if standing != self._standing:
             self._standing, self._consider_at = standing, 0.0  # so that phones are bridged at once
             self.relay.follow(self.replica.record)
@@ -118,6 +121,15 @@ class Cell:
             self._riders = self._riders if service.scheduler.seats.served_s < PROMISED_WAIT_S else None
         if self.connections and now >= self._beat_at:
             self._heartbeat(now)
+
+    def _review_spares(self, service: Service, now: float) -> None:
+        handover, standbys = service.handover, service.handover.successors.listed
+        moving = bool(handover.held or handover.leaving or self._resources.draining)
+        well = all(each.condition.healthy for each in standbys)
+        self._spares.review(steady=self.serving and well and not moving and not self.settings.bytes_per_draft_token)
+        if self._spares.put_off_ms and self._spares.none_due(now):
+            for each in standbys:
+                each.linked_at = now
 
     def calm(self, now: float) -> bool:
         """Nothing is waiting for the next tick. Padded drafts always are, since each tick grants them the uplink."""
@@ -377,7 +389,12 @@ class Cell:
             del self.connections[connection.phone]
         self._locate(connection.phone)
         if self.service is not None:
-            self.service.session_manager.departed(connection, self.context.clock.time())
+            now = self.context.clock.time()
+            self.service.session_manager.departed(connection, now)
+            seat = self.service.scheduler.seats.by_phone.get(connection.phone)
+            expected_back = seat is not None and seat.lost_at is not None
+            if not links and not expected_back:
+                self._spares.left(now - connection.opened_at)
 
     # From the replica.
 
@@ -411,6 +428,7 @@ class Cell:
                 self.context.send(successor, peer.Resumes(self.settings.id, self.service.primary.epoch, owed))
             self.service.close()
             self.meter.deposed()
+            self._spares.review(steady=False)
             self.service = self._riders = None
             self._rates.follow(self.settings, None, 0)
             for link in [link for phone in cut_off for link in self.connections.get(phone, ()) if not link.relayed]:
@@ -435,6 +453,8 @@ class Cell:
             connection.send(self._status_bytes)
         else:
             status = replace(self._status, relayed=bool(connection.relayed))
+            if connection.relayed:
+                status.spares_ms = 0  # the phone should dial this server
             if account is not None:
                 status.share_bytes_s, status.overhead_bytes = account.bytes_s, account.overhead_bytes
             connection.send(encode_status(status))
@@ -448,7 +468,9 @@ class Cell:
         doubt = self.service.primary.doubt.name if self.service and self.serving else 0
         epoch = record.epoch if record else 0
         status = Status(epoch, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt, notice=self._notice)
-        return replace(status, prefixes=self._resources.listener.named.version) if self.serving else status
+        if self.serving:
+            status.prefixes, status.spares_ms = self._resources.listener.named.version, self._spares.put_off_ms
+        return status
 
     def _heartbeat(self, now: float) -> None:
         """Visit every link twice a second, a part at a time, and speak if it is quiet or its share has changed."""

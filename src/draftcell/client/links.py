@@ -58,6 +58,7 @@ REDIAL_LIKELIEST_S = 0.4
 REDIAL_S = 1.2
 REDIAL_DENIED_S = 10.0  # as when a token expires during a reply
 SPARE_GAP_S = 1.0
+SUSPECT_S = 0.5  # of silence, after which spares are no longer put off
 TLS_SPREAD_S = 3.0  # a cell's TLS handshakes take a server a second, and it must go on confirming writes meanwhile
 UNLISTED_KEPT_S = 30.0  # a standby that was only slow is soon listed again
 ASIDE_S = 15.0  # of silence, after which the server's TCP has given up too
@@ -358,7 +359,7 @@ class Links:
     def _look_out(self, due_at: float) -> None:
         """Only links that are older than the primary's last word show that the phone's address is the same."""
         primary, now = self.primary, self._clock.time()
-        if primary is None or self._beside is not None or not self._needed:
+        if primary is None or self._beside is not None or not self._needed or len(self._lines) < 2:
             return
         if (at := primary.heard_at + QUIET_S) <= (now := max(now, due_at)):
             older, spares, heard_at = 0, [], -inf
@@ -680,7 +681,7 @@ class Links:
         heard_at = inf if self.primary is None else self.primary.heard_at
         unheard = self._clock.time() > heard_at + LOST_S
         first_spare_at = heard_at + LIVE_S if len(lines) == 1 else inf  # once the only link has missed a heartbeat
-        wanted_at = 0.0 if searching or self.flowing or unheard else inf
+        wanted_at = 0.0 if searching or unheard else self._spares_at()
         urls = self._known() + self._seeds if searching else self._known()
         due = {url: self._redial_at.get(url, 0.0) for url in urls if url not in lines}
         if not due:
@@ -699,6 +700,18 @@ class Links:
             urgent = searching and (url == self._members[0] or not advised)
             due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, self._unhurried_at), first_spare_at))
         return due
+
+    def _spares_at(self) -> float:
+        """From when spares are wanted. Where riders stay for only seconds, the primary lets a phone put them off.
+
+        It opens them all the same if its handshakes are slow, or as soon as the primary may have failed.
+        """
+        primary = self.primary
+        if not self.flowing or primary is None or primary.status is None:
+            return inf
+        if len(self._lines) > 1 or self._lookout.slow:
+            return 0.0
+        return min(primary.dialled_at + primary.status.spares_ms / 1000, primary.heard_at + SUSPECT_S)
 
     def _alone_s(self, line: ServerLink, url: str) -> float:
         """How long an opening link keeps the uplink from a dial to that server.

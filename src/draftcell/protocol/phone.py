@@ -319,7 +319,8 @@ class Status(Message, tag=16):
     relayed: bool = False  # the primary says this, through the standby at the other end of the link
     doubt: int = 0  # names this term, while it serves only sessions that their phones vouch for
     notice: str = ""  # the version of the cell's, if it has one
-    prefixes: int | None = None  # their version. It is sent only if `relayed`, since that link's own are the standby's.
+    prefixes: int | None = None  # their version. It is needed only if `relayed`, as that link's own are the standby's.
+    spares_ms: int = 0  # a phone that is being served may open no spare link until this link is so old
 
 
 class Admit(Message, tag=17):
@@ -496,14 +497,18 @@ def encode_resume(resume: Resume) -> bytes:
 
 
 def encode_status(status: Status) -> bytes:
-    return encode(status if status.relayed and status.prefixes is not None else _fields(status))
+    if status.spares_ms:
+        return encode(status)
+    if status.relayed and status.prefixes is not None:
+        return encode((Status.__struct_config__.tag, *msgspec.structs.astuple(status)[:-1]))
+    return encode(_fields(status))
 
 
 def _fields(message: Vouching | Status) -> tuple[object, ...]:
     """With the tag, and without the last fields while they are empty."""
     fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
     if isinstance(message, Status):
-        fields = fields[:-1] if message.notice else fields[:-2]
+        fields = fields[:-2] if message.notice else fields[:-3]
         return fields if fields[-1] else fields[:-1]
     while len(fields) > 1 + message.__struct_fields__.index("vouch") and not fields[-1]:
         fields = fields[:-1]
