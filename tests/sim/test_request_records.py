@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from simulated import LONG, Probe, events, running
 
+from draftcell.engine.acks import GATHER_S
 from draftcell.engine.limits import Limit
 from draftcell.logbook import book
 from draftcell.logbook.record import Query
@@ -13,6 +14,7 @@ from draftcell.protocol import phone as wire
 from draftcell.server.purges import erasing
 from draftcell.sessions.erasures import owner
 
+APART_S = GATHER_S + 0.01  # the meter times each batch, whose ack may then be gathered
 SHORT = wire.Request("A private question", 1, 12)
 
 
@@ -49,8 +51,8 @@ def test_each_finished_reply_has_the_tokens_and_times_that_its_phone_saw():
             gaps_s = [later["t"] - row["t"] for row, later in itertools.pairwise(rows)]
             first_s = (record.first_token_ms - record.admitted_ms) / 1000
             assert record.tokens == sum(len(row["tokens"]) for row in rows)
-            assert record.longest_wait_ms / 1000 == pytest.approx(max([first_s, *gaps_s]), abs=0.06)
-            assert (record.end_ms - record.first_token_ms) / 1000 == pytest.approx(sum(gaps_s), abs=0.06)
+            assert record.longest_wait_ms / 1000 == pytest.approx(max([first_s, *gaps_s]), abs=APART_S)
+            assert (record.end_ms - record.first_token_ms) / 1000 == pytest.approx(sum(gaps_s), abs=APART_S)
             assert record.seat_ms <= record.admitted_ms < record.first_token_ms
             assert (record.cell, record.verifier, record.failover) == (0, record.server, "")
             compared += 1
@@ -111,7 +113,7 @@ def test_a_reply_that_resumes_after_a_crash_names_the_failover_and_a_later_one_d
         assert record.resumed and record.position and record.failover.startswith(f"{lost.name} is lost")
         times = [row["t"] for row in events(sim, "ack") if row["session"] == record.id]
         gap_s = max(later - time for time, later in itertools.pairwise(times))
-        assert (record.waited_ms + record.first_token_ms) / 1000 == pytest.approx(gap_s, abs=0.15)
+        assert (record.waited_ms + record.first_token_ms) / 1000 == pytest.approx(gap_s, abs=APART_S + 0.09)
 
 
 def test_a_primary_that_was_paused_does_not_count_the_time_in_which_its_successor_served():
