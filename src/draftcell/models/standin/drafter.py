@@ -72,17 +72,21 @@ class HashDrafter(PacedDrafter):
         self._model_seed = model_seed
         self._salt = phone_seed.to_bytes(8, "little")
         self._request: Request | None = None
-        self._final = (0, b"")  # the length of the reply at the last `begin`, and the target's state there
-        self._state = b""
+        self._length = 0  # of the reply at the last `begin`
+        self._final = b""  # the target's state there, but for `_unhashed`
+        self._unhashed: list[int] = []  # they wait for the next draft, which a busy cell may never ask for
+        self._state: bytes | None = None  # at the end of the chain, once it has a token
 
     def _root(self, request: Request, tokens: Sequence[int]) -> None:
-        length, state = self._final
-        if request is not self._request or length > len(tokens):
-            length, state = 0, first_state(self._model_seed, request)
-        self._request, self._state = request, advance(state, tokens[length:])
-        self._final = len(tokens), self._state
+        if request is not self._request or self._length > len(tokens):
+            self._length, self._final, self._unhashed = 0, first_state(self._model_seed, request), []
+        self._unhashed += tokens[self._length :]
+        self._request, self._length, self._state = request, len(tokens), None
 
     def _token(self, position: int) -> int:
+        if self._state is None:
+            self._state = self._final = advance(self._final, self._unhashed)
+            self._unhashed = []
         state, hashing = self._state, new_hash()
         hashing.update(self._salt + state)
         token = next_token(state)
