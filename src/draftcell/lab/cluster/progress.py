@@ -43,10 +43,14 @@ class Display:
     def say(self, t: float, text: str) -> None:
         self._console.print(Text.assemble((f"{t:6.1f} s  ", "dim"), text), soft_wrap=True)
 
+    def due(self, t: float) -> bool:
+        """Whether there is anything to show at that time. Finding out what costs every server a status."""
+        return not self._bar.disable or t >= (self._lines + 1) * self._duration_s / LINES_A_RUN
+
     def show(self, t: float, leads: dict[int, Lead], cells: int) -> None:
         text = describe(leads, cells)
         self._bar.update(self._task, completed=min(t, self._duration_s), description=text, refresh=True)
-        if self._bar.disable and t >= (self._lines + 1) * self._duration_s / LINES_A_RUN:
+        if self._bar.disable:
             self._lines += 1
             self.say(t, text)
 

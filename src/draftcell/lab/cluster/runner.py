@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from collections.abc import Awaitable, Callable
 from contextlib import closing
+from math import ceil
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -30,6 +31,7 @@ from draftcell.tomlfile import write_toml
 LOGS = "process-logs"
 HEAD_START_S = 2.0  # for the phones' processes to load
 TICK_S = 1.0
+SERVERS_A_TICK = 20  # a larger fleet is sampled less often, so that this costs no more
 ENDS_WITHIN_S = 15.0
 CORES = usable_cores()
 
@@ -59,7 +61,7 @@ class _Run:
     async def play(self, load_processes: int) -> None:
         scenario, cluster = self._scenario, self._cluster
         write_toml(plan := cluster.folder / "scenario.toml", scenario)
-        phones = cluster.start_phones(plan, scenario.phones_at_once, self.start, load_processes)
+        phones = cluster.start_phones(plan, scenario.phones_at_once(scenario.cells), self.start, load_processes)
         faults = Faults(scenario, cluster, self._clock, self.start, self._history, self._say)
         readback = Readback(cluster.fleet, cluster.admin, cluster.look, self._clock, self._history)
         async with asyncio.TaskGroup() as tasks:
@@ -82,12 +84,14 @@ class _Run:
             await shaper.ended(ENDS_WITHIN_S)
 
     async def _watch(self) -> None:
+        tick_s = TICK_S * ceil(self._scenario.servers / SERVERS_A_TICK)
         await asyncio.sleep(-self._elapsed_s())
         while (t := self._elapsed_s()) < self._scenario.duration_s:
             self.usage.sample(t)
             self._note_crashes()
-            self._display.show(t, await self._cluster.look(), len(self._scenario.cells))
-            await asyncio.sleep(min(t + TICK_S, self._scenario.duration_s) - self._elapsed_s())
+            if self._display.due(t):
+                self._display.show(t, await self._cluster.look(), len(self._scenario.cells))
+            await asyncio.sleep(min(t + tick_s, self._scenario.duration_s) - self._elapsed_s())
         self.usage.sample(t)
 
     def _note_crashes(self) -> None:
