@@ -30,4 +30,6 @@ Every machine needs the package, NTP, and a route to an empty etcd. Each run nee
    draftcell check site/scenario.toml parts/ --out run
    ```
 
+`benchmarks/machines.py` does all of that in one command on each machine, starts etcd, causes the scenario's kills, and gathers the whole history on the first machine. It has been tried only with three "machines" on one, at three loopback addresses.
+
 Parts judge every promise, and all of the stand-in's rules but those that compare a batch's time with an ack's. For those, or if riders move, gather the histories and leave out `--part`.

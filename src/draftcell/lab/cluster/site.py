@@ -34,7 +34,7 @@ def write_site(
     ports = count(first_port)
     local = fleet_for(scenario, control, ports)
     servers = tuple(replace(server, host=host) for server, host in zip(local.servers, cycle(server_hosts)))
-    hosts = _spread(scenario, shaper_hosts)
+    hosts = _spread(scenario, shaper_hosts, [server.host for server in servers])
     cells = tuple(
         replace(cell, shaper=f"{hosts[cell.id]}:{parse_address(cell.shaper or '')[1]}") for cell in local.cells
     )
@@ -52,14 +52,18 @@ def write_site(
     return list(_commands(scenario, fleet, folder, ports))
 
 
-def _spread(scenario: Scenario, hosts: Sequence[str]) -> dict[int, str]:
-    """Each cell's host, so that all have about as many phones. A station that is cut off takes the last for itself."""
+def _spread(scenario: Scenario, hosts: Sequence[str], server_hosts: Sequence[str]) -> dict[int, str]:
+    """Each cell's host: its home's, if that is among them, and otherwise so that all have about as many phones.
+
+    A station that is cut off takes the last for itself.
+    """
     phones, homes, loads, chosen = scenario.phone_counts, scenario.homes, dict.fromkeys(hosts, 0), {}
     cut = {server for fault in scenario.faults if fault.kind == "backhaul_cut" for server in fault.servers or ()}
     own = {server: loads.popitem()[0] for server in sorted(cut)[: len(loads) - 1]}
     for cell in sorted(scenario.cells, key=lambda cell: -ceil(phones[cell] / PHONES_A_PROCESS)):
         if (host := own.get(homes[cell])) is None:
-            host = min(loads, key=loads.__getitem__)
+            at_home = server_hosts[homes[cell]]
+            host = at_home if at_home in loads else min(loads, key=loads.__getitem__)
             loads[host] += phones[cell]
         chosen[cell] = host
     return chosen
@@ -72,21 +76,21 @@ def _commands(scenario: Scenario, fleet: Fleet, folder: Path, ports: Iterator[in
     for server in fleet.servers:
         name = server.name
         yield server.host, command(f"serve --name {name} --listen {_listen(server.host)} --data $STORE/{name}", name)
-    phones = scenario.phone_counts
     plan = shlex.quote(str(folder / SCENARIO_FILE))
     shapers = {cell.id: (parse_address(cell.shaper or "")[0], next(ports)) for cell in fleet.cells}
-    routes = {route(spec, list(shapers)) for spec in draw_phones(scenario)}
     for cell, (host, port) in shapers.items():
         yield host, command(f"shaper --cell {cell} --listen {_listen(host)}:{port}", f"shaper{cell}")
-        visited = {other: shapers[other] for cells in routes if cells[-1] == cell for other in cells}
-        addresses = " ".join(
-            f"{other}={name}:{at}" for other, (name, at) in (visited | {cell: (LOOPBACK, port)}).items()
-        )
-        parts = ceil(phones[cell] / PHONES_A_PROCESS)
-        for part in range(parts):
-            which = f"--cell {cell} --part {part}/{parts} --shaper {addresses}"
-            yield host, command(f"phones {plan} {which} --start-at $START", f"phones{cell}-{part}")
         yield host, command(f"readback --cell {cell}", f"stored{cell}")
+    movers = draw_phones(scenario, {cell for cell, group in scenario.placed() if group.move_s is not None})
+    routes = {route(spec, list(shapers)) for spec in movers}
+    for host in dict.fromkeys(host for host, _ in shapers.values()):
+        own = {cell: (LOOPBACK, port) for cell, (name, port) in shapers.items() if name == host}
+        visited = {other: shapers[other] for cells in routes if cells[-1] in own for other in cells}
+        addresses = " ".join(f"{cell}={name}:{port}" for cell, (name, port) in (visited | own).items())
+        parts = ceil(scenario.phones_at_once(own) / PHONES_A_PROCESS)
+        for part in range(parts):
+            which = f"--cell {' '.join(map(str, own))} --part {part}/{parts} --shaper {addresses}"
+            yield host, command(f"phones {plan} {which} --start-at $START", f"phones{min(own)}-{part}")
 
 
 def _listen(host: str) -> str:

@@ -4,8 +4,10 @@ import re
 import time
 from contextlib import closing
 from pathlib import Path
+from typing import Annotated
 
 import uvloop
+from cyclopts import Parameter
 
 from draftcell.cli.options import Several
 from draftcell.errors import UserError
@@ -27,7 +29,7 @@ def phones(
     history: Path,
     start_at: float | None = None,
     part: str = "0/1",
-    cell: int | None = None,
+    cell: Annotated[list[int] | None, Parameter(consume_multiple=True)] = None,
 ) -> None:
     """Run a scenario's simulated phones against a cluster that is already up.
 
@@ -48,12 +50,12 @@ def phones(
     part
         I/N runs every Nth phone, so that N processes share the load. I counts from 0.
     cell
-        Run only this cell's phones.
+        Run only these cells' phones.
     """
     plan, settings, shapers = load_scenario(scenario), load_fleet(fleet), dict(map(_parse_shaper, shaper))
     index, parts = _parse_part(part)
-    if cell is not None and cell not in plan.cells:
-        raise UserError(f"--cell {cell}: the scenario has phones in cells {plan.cells}")
+    if unknown := set(cell or ()) - set(plan.cells):
+        raise UserError(f"--cell {min(unknown)}: the scenario has phones in cells {plan.cells}")
     specs = draw_phones(plan, cell)[index::parts]
     cells = plan.cells
     for needed in sorted({visited for spec in specs for visited in route(spec, cells)}):

@@ -72,7 +72,7 @@ class RunOptions(PolicyOptions):
     secure
         Use credentials and TLS on every link.
     load_processes
-        Spread the phones over at most this many processes. Each takes 250 phones or more.
+        Spread the phones over at most this many processes. Each takes 250 phones at a time, or more.
     """
 
     # Gains: the store that a real fleet has, at much the same failover times. Off since it needs the etcd program. Turn

@@ -33,7 +33,7 @@ def stage(
     servers
         The hosts of the servers, and then of their site disks. With fewer hosts than servers, they take turns.
     shapers
-        The hosts for the cells' shapers and phones. Each gets about as many phones.
+        The hosts for the cells' shapers and phones. A cell takes its home's if it can, or else the least loaded.
     etcd
         The client URLs of an etcd cluster.
     out

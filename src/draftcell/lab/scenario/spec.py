@@ -3,7 +3,7 @@
 import random
 import string
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from itertools import count, pairwise
 from math import ceil
 from pathlib import Path
@@ -337,9 +337,8 @@ class Scenario(Table, frozen=True, kw_only=True):
     def phone_counts(self) -> Counter[int]:
         return sum((Counter({cell: group.count}) for cell, group in self.placed()), Counter[int]())
 
-    @property
-    def phones_at_once(self) -> int:
-        return ceil(sum(group.at_once for _, group in self.placed()))
+    def phones_at_once(self, cells: Container[int]) -> int:
+        return ceil(sum(group.at_once for cell, group in self.placed() if cell in cells))
 
     @property
     def recording(self) -> Recording | None:
@@ -415,10 +414,11 @@ def _draw_faults(scenario: Scenario) -> Iterator[Fault]:
             at_s += for_s + gap_s
 
 
-def draw_phones(scenario: Scenario, only_cell: int | None = None) -> list[PhoneSpec]:
+def draw_phones(scenario: Scenario, only_cells: Container[int] | None = None) -> list[PhoneSpec]:
     """Each phone draws from a generator of its own, so no policy or split over processes changes it."""
     places = enumerate(place for place in scenario.placed() for _ in range(place[1].count))
-    return [_draw_phone(phone, cell, group, scenario) for phone, (cell, group) in places if only_cell in (None, cell)]
+    wanted = ((phone, place) for phone, place in places if only_cells is None or place[0] in only_cells)
+    return [_draw_phone(phone, cell, group, scenario) for phone, (cell, group) in wanted]
 
 
 def _draw_phone(phone: int, cell: int, group: Group, scenario: Scenario) -> PhoneSpec:

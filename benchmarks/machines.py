@@ -1,0 +1,324 @@
+"""Run a scenario on several machines, with etcd. Each runs this with its own index and otherwise the same arguments:
+
+    machines.py SCENARIO.toml --index 3 --hosts m0 m1 ... m12 --secret-file secret --data /var/tmp/run --out results
+
+Every machine needs the package and NTP, and the first three need `etcd`. `--data` must be new or empty. The secret is
+any 32 bytes of text. Nothing is encrypted, so use a private network.
+
+A zone's servers share a machine, with their cells' shapers and phones. Machine 0 says when to start, gathers the
+histories, and writes history.jsonl and report.json to `--out`, as `draftcell bench` does. The others write only logs.
+Faults must be kills that name `servers` of one zone. `station_round_trip_ms` is left to the network.
+"""
+
+import argparse
+import asyncio
+import hmac
+import os
+import shlex
+import socket
+import sys
+import tarfile
+import time
+from collections import Counter
+from contextlib import closing
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from draftcell.errors import UserError
+from draftcell.history import History
+from draftcell.lab.check.merge import merge_histories
+from draftcell.lab.cluster.fleet import Cluster
+from draftcell.lab.cluster.leads import find_leads
+from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports, interruptible
+from draftcell.lab.cluster.progress import describe
+from draftcell.lab.cluster.readback import Readback
+from draftcell.lab.cluster.site import write_site
+from draftcell.lab.cluster.usage import Series, Usage
+from draftcell.lab.report.report import ProcessReport, assess, write_report
+from draftcell.lab.report.summary import print_summary
+from draftcell.lab.scenario.spec import load_scenario
+from draftcell.net.clock import RealClock
+from draftcell.net.process import prepare
+from draftcell.settings import ControlSettings
+
+SERVER_CORES, VERIFIER_CORES, ASK_CORE_S, ETCD_CORES = 0.08, 0.5, 0.03, 1.0  # only to even the machines out
+SAMPLE_EVERY_S, LOOK_WITHIN_S, AIM_S = 5.0, 5.0, 1.0
+USAGE_FILE = "usage.json"
+
+
+class Used(msgspec.Struct):
+    processes: list[ProcessReport]
+    series: dict[str, Series]
+    problems: list[str]
+
+
+def say(text):
+    print(time.strftime("%H:%M:%S"), text, flush=True)
+
+
+def place(scenario, hosts, etcd_hosts):
+    """Each server's host. The heaviest zone goes first, to the machine that has least so far."""
+    zones = {number: number for number in range(scenario.servers)}
+    zones |= {station.server: station.zone for station in scenario.stations if station.zone}
+    cores, homes = Counter(), scenario.homes
+    for number, zone in zones.items():
+        cores[zone] += SERVER_CORES + VERIFIER_CORES * has_verifier(scenario, number)
+    for cell, phones in scenario.phone_counts.items():
+        cores[zones[homes[cell]]] += ASK_CORE_S * phones / scenario.duration_s
+    loads, chosen = {host: ETCD_CORES * (host in etcd_hosts) for host in hosts}, {}
+    for zone, needed in cores.most_common():
+        chosen[zone] = min(loads, key=loads.get)
+        loads[chosen[zone]] += needed
+    return [chosen[zone] for zone in zones.values()]
+
+
+def has_verifier(scenario, number):
+    return not any(each.server == number and each.verifier and each.verifier.absent for each in scenario.stations)
+
+
+class Machine:
+    """Owns this machine's processes. All machines write the same site, so none needs to be copied."""
+
+    def __init__(self, options, children):
+        self.options, self.children, self.host = options, children, options.hosts[options.index]
+        self.scenario, self.histories = load_scenario(options.scenario), options.data / "histories"
+        self.histories.mkdir(parents=True)
+        self.etcd_hosts = options.hosts[:3] if len(options.hosts) >= 3 else options.hosts[:1]
+        self.server_hosts = place(self.scenario, options.hosts, self.etcd_hosts)
+        for fault in self.scenario.faults:
+            if fault.kind != "kill" or len({self.server_hosts[number] for number in fault.servers or ()}) != 1:
+                raise UserError("a fault must be a kill that names `servers` of one zone")
+        etcd, site = [f"http://{host}:{options.port + 1}" for host in self.etcd_hosts], options.data / "site"
+        where = self.server_hosts, options.hosts, etcd, False, options.port + 3, site
+        self.commands = write_site(self.scenario, ControlSettings(), *where)
+        (site / "secret").write_text(options.secret)
+        self.cluster = Cluster(site, children, Ports())
+
+    def launch(self, kind, start=0.0):
+        """The staged commands of that kind, each under the name of its history."""
+        values = {"$STORE": self.cluster.folder, "$HISTORIES": self.histories, "$START": start}
+        launched = {}
+        for command in (command for host, command in self.commands if host == self.host):
+            for name, value in values.items():
+                command = command.replace(name, shlex.quote(str(value)))
+            if (words := shlex.split(command))[1] == kind:
+                name = Path(words[-1]).stem
+                launched[name] = self.children.start(name, *DRAFTCELL, *words[1:])
+        return launched
+
+    def start(self):
+        if self.host in self.etcd_hosts:
+            self._start_etcd()
+        self.launch("shaper")
+        self.cluster.servers = self.launch("serve")
+        say(f"{self.host} has started {len(self.cluster.servers)} servers")
+
+    def _start_etcd(self):
+        port, address = self.options.port, socket.gethostbyname(self.host)
+        listen = address if self.host == address else "0.0.0.0"  # a machine's own name may resolve to loopback
+        peers = {host: f"http://{host}:{port + 2}" for host in self.etcd_hosts}
+        flags = {"name": self.host, "data-dir": self.options.data / "etcd"}
+        flags |= {
+            "listen-client-urls": f"http://{listen}:{port + 1}",
+            "listen-peer-urls": f"http://{listen}:{port + 2}",
+        }
+        flags |= {"advertise-client-urls": f"http://{self.host}:{port + 1}"}
+        flags |= {"initial-advertise-peer-urls": peers[self.host]}
+        flags |= {"initial-cluster": ",".join(f"{host}={url}" for host, url in peers.items())}
+        self.children.start(f"etcd{self.options.index}", "etcd", *(f"--{key}={value}" for key, value in flags.items()))
+
+    async def play(self, start):
+        """Returns once this machine's phones have ended, and its faults are repaired."""
+        phones, usage = self.launch("phones", start), Usage(self.cluster, self.scenario.warmup_s)
+        own = [fault for fault in self.scenario.faults if self.server_hosts[fault.servers[0]] == self.host]
+        faults = asyncio.gather(*(self._kill(fault, start) for fault in own))
+        await asyncio.sleep(start - time.time())
+        while (t := time.time() - start) < self.scenario.duration_s:
+            usage.sample(t)
+            await asyncio.sleep(min(SAMPLE_EVERY_S, self.scenario.duration_s - t))
+        usage.sample(t)
+        for part in phones.values():
+            await part.ended()
+        await faults
+        ended = [child for child in self.children.all if not child.running]
+        failed = [child for child in ended if child.wanted or child.process.returncode]
+        problems = [f"{child.name} stopped by itself: {child.last_words()}" for child in failed]
+        (self.histories / USAGE_FILE).write_bytes(msgspec.json.encode(Used(usage.totals(), usage.series(), problems)))
+
+    async def _kill(self, fault, start):
+        names, keys = [f"s{number}" for number in fault.servers], {"kind": "kill", "servers": fault.servers}
+        await asyncio.sleep(start + fault.at_s - AIM_S - time.time())
+        leads = await find_leads(self.cluster.admin, map(self.cluster.fleet.server, names), AIM_S)
+        await asyncio.sleep(start + fault.at_s - time.time())
+        with closing(History(self.histories / f"faults-{names[0]}.jsonl")) as history:
+            history.add(time.time(), "fault", **keys, leads=sorted(leads))
+            for name in names:
+                self.cluster.servers[name].kill()
+            await asyncio.sleep(start + min(fault.at_s + fault.for_s, self.scenario.duration_s) - time.time())
+            history.add(time.time(), "repair", **keys)
+            for name in names:
+                self.cluster.servers[name].reap()
+                self.cluster.servers[name].start()
+
+    async def pack(self):
+        """Stop, and give the histories as one file. A shaper writes down how late it ran as it ends."""
+        shapers = [child for child in self.children.all if child.name.startswith("shaper")]
+        for shaper in shapers:
+            shaper.terminate()
+        for shaper in shapers:
+            await shaper.ended()
+        self.children.close()
+        with tarfile.open(packed := self.options.data / "histories.tgz", "w:gz", compresslevel=1) as archive:
+            archive.add(self.histories, ".")
+        return packed
+
+
+class Meeting:
+    """On machine 0. Each machine says that it has reached a step, and is answered once machine 0 ends that step."""
+
+    def __init__(self, options):
+        self.options = options
+        self.arrived = {step: set() for step in ("started", "played", "packed")}
+        self.answers = {step: asyncio.get_running_loop().create_future() for step in self.arrived}
+
+    async def listen(self):
+        app = web.Application()
+        app.router.add_post("/{step:started|played|packed}/{index:[0-9]+}", self._arrive)
+        await (runner := web.AppRunner(app, access_log=None)).setup()
+        await web.TCPSite(runner, "0.0.0.0", self.options.port).start()
+        return runner
+
+    async def _arrive(self, request):
+        if not hmac.compare_digest(request.headers.get("Secret", "").encode(), self.options.secret.encode()):
+            raise web.HTTPForbidden
+        step, index = request.match_info["step"], int(request.match_info["index"])
+        if step == "packed":
+            with (self.options.data / f"from{index}.tgz").open("wb") as file:
+                async for chunk in request.content.iter_any():
+                    file.write(chunk)
+        self.arrived[step].add(index)
+        return web.json_response(await asyncio.shield(self.answers[step]))
+
+    async def all_have(self, step, within_s):
+        deadline = time.monotonic() + within_s
+        while missing := set(range(len(self.options.hosts))) - self.arrived[step]:
+            if time.monotonic() > deadline:
+                raise UserError(f"machines {sorted(missing)} have not {step}")
+            await asyncio.sleep(0.2)
+
+
+async def take_part(machine):
+    options = machine.options
+
+    async def reach(step, file=None):
+        url, deadline = (
+            f"http://{options.hosts[0]}:{options.port}/{step}/{options.index}",
+            time.time() + options.within_s,
+        )
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(), raise_for_status=True) as http:
+            while True:
+                try:
+                    async with http.post(url, data=file, headers={"Secret": options.secret}) as response:
+                        return await response.json()
+                except aiohttp.ClientConnectorError:
+                    if step != "started" or time.time() > deadline:
+                        raise
+                    await asyncio.sleep(1)
+
+    machine.start()
+    await machine.play(await reach("started"))
+    await reach("played")
+    with (await machine.pack()).open("rb") as file:
+        await reach("packed", file)
+
+
+async def direct(machine, meeting):
+    """Returns the time at which the run started, and what kept any cell from being read back."""
+    options, cluster, fleet = machine.options, machine.cluster, machine.cluster.fleet
+    began, wanted = time.time(), {cell.id: fleet.standbys_of(cell) for cell in fleet.cells}
+
+    def look():
+        return find_leads(cluster.admin, fleet.servers, LOOK_WITHIN_S)
+
+    await meeting.all_have("started", options.within_s)
+    while True:
+        leads = await look()
+        ready = sum(len(lead.status.standbys) >= wanted[cell] for cell, lead in leads.items())
+        say(f"{ready} of {len(wanted)} cells have all their standbys, after {time.time() - began:.0f} s")
+        if ready == len(wanted):
+            break
+        if time.time() > began + options.within_s:
+            raise UserError("the cells were not ready in time")
+        await asyncio.sleep(2)
+    meeting.answers["started"].set_result(start := time.time() + options.head_start_s)
+    await asyncio.sleep(options.head_start_s)
+    while time.time() < start + machine.scenario.duration_s - 20:
+        await asyncio.sleep(20)
+        say(f"{time.time() - start:.0f} s: {describe(await look(), len(wanted))}")
+    await meeting.all_have("played", options.within_s)
+    with closing(History(machine.histories / "stored.jsonl")) as history:
+        problems = await Readback(fleet, cluster.admin, look, RealClock(), history).finish()
+    meeting.answers["played"].set_result(None)
+    await meeting.all_have("packed", options.within_s)
+    meeting.answers["packed"].set_result(None)
+    return start, problems
+
+
+def judge(options, scenario, start, problems):
+    gathered, used = options.data / "gathered", []
+    for index in range(len(options.hosts)):
+        with tarfile.open(options.data / f"from{index}.tgz") as archive:
+            archive.extractall(gathered / str(index), filter="data")
+        used.append(msgspec.json.decode((gathered / str(index) / USAGE_FILE).read_bytes(), type=Used))
+    torn = merge_histories(sorted(gathered.rglob("*.jsonl")), options.out / "history.jsonl", start, from_s=0)
+    report = assess(options.out / "history.jsonl", scenario, "flow", options.clock_slack_ms / 1000)
+    report.add_problems(problems + [problem for each in used for problem in each.problems])
+    report.processes = [process for each in used for process in each.processes]
+    series = {name: points for each in used for name, points in each.series.items()}
+    report.extra |= {"seed": scenario.seed, "torn_lines": torn, "usage": series}
+    write_report(report, options.out / "report.json")
+    print_summary(report)
+    say(f"cores by machine: {[round(sum(p.cpu_percent for p in each.processes) / 100, 1) for each in used]}")
+    names = [f"s{number}" for number in range(scenario.servers) if has_verifier(scenario, number)]
+    percent, name = max((max(series[name].cpu_percent), name) for name in names)
+    say(f"the busiest main process with a verifier was {name}, at {percent:.0f}% of a core in its worst sample")
+    return report.held
+
+
+async def run(options):
+    with closing(Children(options.out / "process-logs")) as children:
+        machine = Machine(options, children)
+        async with machine.cluster.admin:
+            if options.index > 0:
+                return await take_part(machine)
+            runner = await (meeting := Meeting(options)).listen()
+            _, outcome = await asyncio.gather(take_part(machine), direct(machine, meeting))
+            await runner.cleanup()
+            return machine.scenario, *outcome
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("scenario")
+    parser.add_argument("--index", type=int, required=True)
+    parser.add_argument("--hosts", nargs="+", required=True)
+    parser.add_argument("--secret-file", type=Path, required=True)
+    parser.add_argument("--data", type=lambda text: Path(text).absolute(), required=True)
+    parser.add_argument("--out", type=lambda text: Path(text).absolute(), required=True)
+    parser.add_argument("--port", type=int, default=7400, help="the first of about five for each server")
+    parser.add_argument("--within-s", type=float, default=240, help="for the fleet to start, and for each later step")
+    parser.add_argument("--head-start-s", type=float, default=15, help="for the phones' processes to load")
+    parser.add_argument("--clock-slack-ms", type=float, default=50)
+    given = parser.parse_args()
+    given.secret = given.secret_file.read_text().strip()
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    prepare()
+    interruptible()
+    try:
+        result = asyncio.run(run(given))
+    except UserError as error:
+        sys.exit(f"machines.py: {error}")
+    sys.exit(given.index == 0 and not judge(given, *result))
