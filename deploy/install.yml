@@ -36,6 +36,7 @@
   become: true
   vars:
     extras: guess
+    python: python3 # a distribution's is built with profile-guided optimisation, and pyenv's is not
     root: "" # for a trial in a folder
     service_group: draftcell
     opt: "{{ root }}/opt/draftcell"
@@ -72,7 +73,7 @@
             chdir: "{{ release }}"
             creates: "{{ release }}/begun"
             cmd: >-
-              umask 022 && python3 -m venv . && used=$(dirname "$(realpath -m ../../bin/draftcell)")/../lib
+              umask 022 && {{ python | quote }} -m venv . && used=$(dirname "$(realpath -m ../../bin/draftcell)")/../lib
               && { test ! -d "$used" || cp -a "$used/." lib; } && touch begun
         # Ansible's own module for pip needs a library that a fresh server may lack.
         - name: Install them, also over another build of the same version
