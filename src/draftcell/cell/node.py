@@ -140,7 +140,7 @@ class Node:
         self.resources.prefill.cache.retention_s = self.logbook.retention_s = fleet.retention_s
         self._place_engine(fleet)
         links = (link for cell in self.cells.values() for link in cell.links())
-        self._listener.rename(fleet, links)
+        self._listener.rename(fleet.prefixes, links, fleet.rules)
         self._peers.reload(fleet)
         self.editions.announce(fleet.edition)
         self._former.reload(fleet)

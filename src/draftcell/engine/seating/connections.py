@@ -23,7 +23,7 @@ from draftcell.protocol.access import Grant, Tokens
 from draftcell.protocol.packed import read_phone
 from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, Find, Found, FromPhone, Hello, encode
 from draftcell.protocol.strangers import Strangers
-from draftcell.settings import Fleet
+from draftcell.settings import RuleSettings
 from draftcell.uplink import throttle as uplink
 from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
 
@@ -78,9 +78,11 @@ class PhoneListener:
             other.close("too many connections have not said hello")
         return connection
 
-    def rename(self, fleet: Fleet, links: Iterable["PhoneConnection"]) -> None:
+    def rename(
+        self, texts: dict[str, str], links: Iterable["PhoneConnection"], rules: RuleSettings | None = None
+    ) -> None:
         """Links get changed prefixes a few at a time, and sooner if they make a request."""
-        self.named, self._stale = NamedPrefixes(fleet.prefixes, self._verifier.text, fleet.rules), deque(links)
+        self.named, self._stale = NamedPrefixes(texts, self._verifier.text, rules), deque(links)
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self.accounts.tick(now)
