@@ -1,4 +1,4 @@
-# Sets up every server of the fleet file, and applies its settings. It can be run again, and restarts nothing.
+# Sets up every server of the fleet file, and applies its settings. It can be run again, and restarts no server.
 #   DRAFTCELL_FLEET=/path/to/fleet.toml ansible-playbook -i deploy/inventory.py deploy/install.yml --forks 50
 # Add `--limit north,localhost` for one server, and `-e extras=models` for a real model.
 
@@ -144,3 +144,49 @@
     - name: Show what it said
       ansible.builtin.debug:
         msg: "{{ applied.stdout_lines + applied.stderr_lines }}"
+
+- name: Set up the stations' gateways, for mobile apps
+  hosts: gateways
+  gather_facts: false
+  become: true
+  vars:
+    root: ""
+    service_group: draftcell
+    folder: "{{ root }}/etc/draftcell/gateway"
+    gateway_port: 8000
+  tasks:
+    - name: Copy its certificate and its keys
+      ansible.builtin.copy:
+        src: "{{ item }}"
+        dest: "{{ folder }}/"
+        group: "{{ service_group }}"
+        mode: "0640"
+        directory_mode: "0750"
+      loop: "{{ gateway_files }}"
+      diff: false
+      register: keys
+    - name: Say where its server is, and where to listen
+      ansible.builtin.copy:
+        content: |
+          SERVER_URL={{ phone_url }}
+          GATEWAY_PORT={{ gateway_port | int }}
+        dest: "{{ folder }}/settings.env"
+        group: "{{ service_group }}"
+        mode: "0640"
+      register: settings
+
+    - name: Run it under systemd
+      tags: system
+      block:
+        - name: Copy the unit
+          ansible.builtin.copy:
+            src: draftcell-gateway.service
+            dest: /etc/systemd/system/
+            mode: "0644"
+          register: unit
+        - name: Start it, or restart it if any of that has changed, since it reads them only as it starts
+          ansible.builtin.systemd_service:
+            name: draftcell-gateway
+            daemon_reload: "{{ unit is changed }}"
+            enabled: true
+            state: "{{ 'restarted' if keys is changed or settings is changed or unit is changed else 'started' }}"

@@ -3,6 +3,7 @@
 
 Each server gets the files that the fleet file names by a path inside its folder. One under `hosts/NAME/` goes in place
 of the common one, and a certificate and its key must be there, so that no other machine's key is given away.
+A server that has a folder `hosts/NAME/gateway/` also gets a gateway for mobile apps, with the certificate in it.
 """
 
 import json
@@ -28,6 +29,20 @@ def named_files(fleet: Fleet) -> tuple[set[str | None], set[str | None]]:
     return common, {path for each in tls for path in (each.cert, each.key)}
 
 
+def gateway_files(fleet: Fleet, name: str, folder: Path) -> list[str]:
+    """Those of that server's gateway, or none if it has no such folder."""
+    if not folder.is_dir():
+        return []
+    if name not in fleet.cells_by_home:
+        raise UserError(f"{folder}: a gateway serves its server's station, and {name} is the home of no cell")
+    if fleet.secret_file is None:
+        raise UserError(f"{folder}: a gateway needs secret_file, since a fleet without one checks no tokens")
+    for path in folder / "cert.pem", folder / "key.pem":
+        if not path.is_file():
+            raise UserError(f"{path}: there is no such file")
+    return [str(path) for path in (folder / "cert.pem", folder / "key.pem", folder / "secrets.env") if path.is_file()]
+
+
 def inventory(path: Path) -> dict[str, object]:
     path = path.parent.resolve() / path.name
     file, folder, hosts = FleetFile(path), path.parent, {}
@@ -42,7 +57,10 @@ def inventory(path: Path) -> dict[str, object]:
                 raise UserError(f"{source}: there is no such file")
             files[str(named.relative_to(folder))] = str(source)
         hosts[server.name] = {"ansible_host": server.host, "files": files, "credentials": credentials}
-    return {"servers": {"hosts": list(hosts)}, "_meta": {"hostvars": hosts}}
+        if gateway := gateway_files(fleet, server.name, folder / "hosts" / server.name / "gateway"):
+            hosts[server.name] |= {"gateway_files": gateway, "phone_url": fleet.phone_url(server)}
+    gateways = [name for name, variables in hosts.items() if "gateway_files" in variables]
+    return {"servers": {"hosts": list(hosts)}, "gateways": {"hosts": gateways}, "_meta": {"hostvars": hosts}}
 
 
 if __name__ == "__main__":

@@ -125,6 +125,14 @@ def test_systemd_accepts_the_unit(tmp_path, typo, complaint):
     assert complaint in about_ours if typo else not about_ours
 
 
+def test_systemd_accepts_the_gateways_unit(tmp_path):
+    name = "draftcell-gateway.service"
+    (tmp_path / name).write_text(
+        (DEPLOY / name).read_text().replace("/opt/draftcell/bin", str(Path(sys.executable).parent))
+    )
+    assert name not in check("systemd-analyze", "verify", tmp_path / name).stderr
+
+
 def test_the_service_owns_the_folder_of_the_documented_records_file():
     """systemd creates the parents of a state directory for root."""
     (owned,) = re.findall(r"^StateDirectory=(.*)", (DEPLOY / "draftcell@.service").read_text(), re.MULTILINE)

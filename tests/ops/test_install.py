@@ -4,19 +4,23 @@ import os
 import re
 import shlex
 import shutil
+import ssl
 import subprocess
 import sys
 from contextlib import closing
 from grp import getgrgid
 from pathlib import Path
+from string import Template
 from zipfile import ZipFile
 
+import openai
 import pytest
 from msgspec.structs import replace
 from real_fleet import RealFleet, until
 
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports
+from draftcell.net.credentials import Credentials
 from draftcell.settings import CellSettings, Fleet, RecordSettings, ServerSettings, TlsSettings, load_fleet, save_fleet
 
 pytestmark = pytest.mark.cluster
@@ -69,6 +73,47 @@ def test_one_command_sets_up_every_server_and_later_brings_each_a_new_file(tmp_p
             fleet.file, replace(settings, edition=load_fleet(fleet.file).edition, publish={"ngrams": "ngrams.bin"})
         )
         assert "2 of 2 servers have edition 2-" in play(tmp_path).stdout
+
+
+def gateway_command(machine):
+    """The unit's, as systemd would fill it in, for a machine in a folder."""
+    (line,) = re.findall(r"^ExecStart=\S+ (.*)", (DEPLOY / "draftcell-gateway.service").read_text(), re.MULTILINE)
+    variables = dict(each.split("=") for each in (machine / "etc/draftcell/gateway/settings.env").read_text().split())
+    return [*DRAFTCELL, *Template(line.replace("/etc/", f"{machine}/etc/")).substitute(variables).split()]
+
+
+def test_a_station_with_a_gateways_certificate_serves_riders_over_tls(tmp_path):
+    with closing(Ports()) as ports, closing(Children(tmp_path / "logs")) as children:
+        fleet, port = RealFleet(tmp_path, children, ports), next(ports)
+        write_secret(tmp_path / "secret")
+        local_tls(tmp_path / "tls")
+        settings = Fleet(
+            servers=tuple(map(fleet.new_server, "ab")),
+            cells=(CellSettings(id=0, home="a"),),
+            secret_file="secret",
+            tls=TlsSettings(ca="tls/ca.pem", cert="tls/cert.pem", key="tls/key.pem"),
+            records=RecordSettings(sqlite=str(tmp_path / "records.sqlite")),
+        )
+        save_fleet(fleet.file, settings)
+        for name in "ab":
+            shutil.copytree(tmp_path / "tls", tmp_path / "hosts" / name / "tls")
+        public = local_tls(tmp_path / "hosts/a/gateway")  # under another authority than the fleet's
+        done = play(tmp_path, options=("--skip-tags", "system,program", f"-egateway_port={port}"))
+        assert done.returncode == 0, done.stdout + done.stderr
+
+        machines = tmp_path / "machines"
+        assert not (machines / "b/etc/draftcell/gateway").exists()
+        assert (machines / "a/etc/draftcell/gateway/key.pem").stat().st_mode & 0o7 == 0
+        for name in "ab":
+            options = "--fleet", machines / name / "etc/draftcell/fleet.toml", "--name", name, "--data", tmp_path / name
+            children.start(name, *DRAFTCELL, "serve", *options)
+        until(lambda: fleet.run("status").returncode == 0)
+        children.start("gateway", *gateway_command(machines / "a"))
+        until(lambda: "Serving" in fleet.log("gateway"))
+        token = Credentials(str(tmp_path / "secret")).issue("phone", "ada")
+        http = openai.DefaultHttpxClient(verify=ssl.create_default_context(cafile=public.ca), trust_env=False)
+        with openai.OpenAI(base_url=f"https://127.0.0.1:{port}/v1", api_key=token, http_client=http) as sdk:
+            assert sdk.responses.create(model="any", input="Next train?", max_output_tokens=3).output_text
 
 
 def toy_release(folder, version):

@@ -19,6 +19,7 @@ from draftcell.client.credential import TokenSource
 from draftcell.client.errors import DeniedError, OtherModelError
 from draftcell.client.phone import check_station
 from draftcell.client.station import find_model
+from draftcell.editions.edition import FleetFile
 from draftcell.errors import UserError
 from draftcell.gateway.stations import Model, Stations
 from draftcell.models.base import Drafter, RankedDrafter
@@ -31,7 +32,7 @@ from draftcell.models.text import Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.wording import Wording
-from draftcell.settings import Fleet, ModelSettings, cell_urls, load_fleet
+from draftcell.settings import Fleet, ModelSettings, OwnSettings, cell_urls, load_fleet
 
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0
@@ -67,13 +68,16 @@ class Phones:
     def __init__(self, options: Connection, stations: Sequence[str] = ()) -> None:
         local = not (options.server or options.url) and LOCAL_FLEET.exists()
         self._fleet_file = options.fleet or (LOCAL_FLEET if local else None)
-        fleet = None if self._fleet_file is None else load_fleet(self._fleet_file)
+        file = None if self._fleet_file is None else FleetFile(self._fleet_file)
+        own = OwnSettings() if file is None else file.own
+        # A server's own file has only its credentials, and those are enough beside the fleet's URL.
+        fleet = None if file is None or (options.url and not file.shared) else load_fleet(file.path)
         self._options = options
         self._target = fleet.model if fleet else ModelSettings()
-        ca = options.ca or (fleet.tls.ca if fleet and fleet.tls else None)
+        ca = options.ca or (own.tls.ca if own.tls else None)
         self._tls = phone_tls(ca) if ca else None
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
-        self._issuer = Credentials(fleet.secret_file if fleet and not self.tokens else None)
+        self._issuer = Credentials(None if self.tokens else own.secret_file)
         self._staff_tokens: TokenFile | None = None
         self._published: Table | None = None
         self._names: dict[int, str] = {}  # of the cells' stations
@@ -266,7 +270,7 @@ class Phones:
         """The fleet file is read again, since the secret may have been rotated."""
         if self._fleet_file is not None:
             with contextlib.suppress(UserError):  # it is being replaced, and the secret in hand may still be good
-                self._issuer = Credentials(load_fleet(self._fleet_file).secret_file)
+                self._issuer = Credentials(FleetFile(self._fleet_file).own.secret_file)
         return self._issuer.issue("phone", name, staff=staff)
 
     def _new_drafter(self, number: int) -> Drafter | RankedDrafter | None:

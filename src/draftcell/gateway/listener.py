@@ -5,8 +5,10 @@ import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
+from typing import Any
 
 from draftcell.errors import UserError
+from draftcell.net.gate import listening_socket
 from draftcell.protocol.limits import HELLO_WITHIN_S
 
 BACKLOG = 1024
@@ -35,9 +37,11 @@ async def listen(
                     task.add_done_callback(opening.discard)
         return serve()
 
+    # The loop's own socket for :: would take no caller with an IPv4 address.
+    where: dict[str, Any] = {"sock": listening_socket(host, port)} if host == "::" else {"host": host, "port": port}
     try:
         server = await loop.create_server(
-            serve_all, host, port, backlog=BACKLOG, ssl=tls, ssl_handshake_timeout=within_s, start_serving=False
+            serve_all, **where, backlog=BACKLOG, ssl=tls, ssl_handshake_timeout=within_s, start_serving=False
         )
     except OSError as error:
         raise UserError(f"cannot listen on {host}:{port}: {error.strerror}") from error
