@@ -62,6 +62,9 @@ A cell waits to go home until no crowd has come for 3 s, and a crowd was any ris
 
 A crowd is now a rise of more than twice the square root of the count, which chance seldom gives (`Crowds` in `homecoming.py`). With 1.5 new riders a second, three simulated returns took 15 s, 24 s and over 38 s before, and 8.1, 6.0 and 7.4 s after. Three more seeds took 6.0 to 10.4 s. The 2 s remain.
 
+That first rule (eb076423) was too lax for a full cell, where it took 64 phones to make a crowd. In `scarce-uplink` the stragglers of a failover no longer counted, so the cell went home 4 s sooner, with 17 phones still lacking a link there. Two riders waited over 3 s.
+So any rise of over 20 phones is still a crowd, as it was for a full cell. That scenario has little margin: a return waits only 8 s for spare links, and its weakest phones need more.
+
 ## What it costs
 
 - Trial batches run on idle standbys every 2 s while a primary's verifier is slow. They are no longer in a run's history, where the checker took them for a second verifier's work.

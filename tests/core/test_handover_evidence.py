@@ -128,12 +128,13 @@ def test_only_a_takeover_that_undoes_a_return_counts(returned, takeover, steady_
     ("counts", "came_at"),
     [
         ([12, 10, 14, 9, 13, 15], 0),
-        ([1000, 970, 1020, 990], 0),
+        ([1000, 985, 1002, 990], 0),
+        ([905, 959, 975, 982, 986], 3),
         ([0, 1, 4], 2),
         ([100, 160, 220, 280, 280], 3),
         ([100, 5, 5, 90, 95], 3),
     ],
-    ids=["a quiet station", "a busy one", "the first few", "a rush", "the end of a blackout"],
+    ids=["a quiet station", "a busy one", "stragglers", "the first few", "a rush", "the end of a blackout"],
 )
 def test_a_crowd_is_more_phones_than_come_by_chance(counts, came_at):
     crowds = Crowds(now=0)

@@ -12,6 +12,7 @@ FIRST_BACKOFF_S = 10.0
 LONGEST_BACKOFF_S = 20.0  # since the heir carries two cells meanwhile, and an operator may be waiting for the return
 SOON_S = 60.0  # a return that lasts this long has held
 CHANCE = 2.0  # standard deviations of the number of phones, by which it may rise with no crowd
+SURELY_A_CROWD = 20  # phones. However they came, so many may need seconds to open their links on a thin uplink.
 
 
 def next_steady_s(steady_s: float, stayed_s: float) -> float:
@@ -32,7 +33,7 @@ class Crowds:
         self._fewest = 0  # phones, since then
 
     def note(self, phones: int, now: float) -> None:
-        if phones > self._fewest + 1 + CHANCE * sqrt(self._fewest):
+        if phones - self._fewest > min(1 + CHANCE * sqrt(self._fewest), SURELY_A_CROWD):
             self._fewest, self.came_at = phones, now
         else:
             self._fewest = min(self._fewest, phones)
