@@ -78,8 +78,8 @@ def test_a_full_cell_may_refuse_everybody_only_while_it_sheds_riders(left_s, dar
     assert broken(history, faults=PLANNED) == ({"resume"} if dark else set())
 
 
-@pytest.mark.parametrize(("cache_tokens", "dark"), [(400, False), (4000, True)])
-def test_a_refusal_for_want_of_cache_counts_only_if_the_replies_take_much_of_one(cache_tokens, dark):
+@pytest.mark.parametrize(("cache_tokens", "dark"), [(250, False), (260, True), (4000, True)])
+def test_a_refusal_for_want_of_cache_counts_only_if_the_replies_take_nine_tenths_of_one(cache_tokens, dark):
     refusals = [Refuse(t, 7, "waiting", reason=Limit.CACHE) for t in range(3, 20)]
     verifier = SCENARIO["verifier"] | {"prefill_token_ms": 0.1, "cache_tokens": cache_tokens}
     assert ("resume" in broken(honest() + DEAD + unanswered(2) + refusals, faults=PLANNED, verifier=verifier)) == dark

@@ -25,8 +25,8 @@ class Reply:
     """One session as its phone saw it, beside what the target alone would produce."""
 
     __slots__ = (
-        "_state", "_target", "admitted_s", "asked_s", "cell", "committed", "epoch", "first", "length", "moves",
-        "phone", "progress_s", "prompt_tokens", "recorded", "session", "shared", "shown", "stored", "wrong",
+        "_state", "_target", "admitted_s", "asked_s", "cell", "committed", "epoch", "first", "length", "max_tokens",
+        "moves", "phone", "progress_s", "prompt_tokens", "recorded", "session", "shared", "shown", "stored", "wrong",
     )  # fmt: skip
 
     def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "", recorded: list[int] | None = None) -> None:
@@ -36,6 +36,7 @@ class Reply:
         self.cell = ask.cell
         self.shared = tuple(filter(None, (ask.prefix, ask.notice)))  # by name
         self.prompt_tokens = text_tokens(ask.prompt)
+        self.max_tokens = ask.max_tokens
         self.asked_s = ask.t - ask.waited_s
         self.admitted_s: float | None = None
         self.progress_s = ask.t  # when the current wait began
