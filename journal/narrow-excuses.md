@@ -24,6 +24,8 @@ An excuse must explain the very harm that was seen. Each has a planted fault jus
 | Any lending, once there were two models | Lending for a model that the primary lacks |
 | Whatever reserve a lone standby's own code said that it had agreed to | Only one that a write named and that standby confirmed, as seen on the wire, until it gets a write that names another |
 | Any later reply that an erasure took, if its primary had not heard of it | Not one whose primary was sure to know both ages (`lab/sim/later_replies.py`) |
+| A later reply that had moved, was composed or had a second primary; any, once a process had started, or within half the erasure's age | Not one that moved with no fault, quotes nothing, or had finished while its successor could ask. A start counts only if it found the erasure on its disk. With no fault, the margin is a fifth. |
+| A cell that admits nobody, once nearby text passed 45% of a cache | Only at 90%, [counting the refused requests that are in line](#the-cache) |
 | Any number of gaps of 0.25 s in a share | A reply's first, one that it ends in, and 0.25 s in all between |
 
 Computing took no time during faults. The fleet `busy` now pays for it, in a tenth of the seeds.
@@ -37,6 +39,14 @@ The judge now reads whether a server has received an erasure. That can only make
 - **No verifier but the primary's checks its model.** Seeds 88102173 and 88102222 failed that. I first blamed a drain. In fact a session keeps its verifier when the cell changes primaries, so only a new placement is judged.
 - **Six of the first `busy` fleets never became whole.** The simulator's own drain looked before a busy process had taken the signal, and never restarted it.
 
+## The cache
+
+The 45% stood for the half that a cell may keep for its neighbours. But the sum already had the neighbours' text, so that room counted twice, and it counted when there was no neighbour. A shared prefix also counted once for each reply.
+What a cell may really keep for text that is not there is the room for a refused request: one of its own that is longer, and one of a neighbour's. The history shows those, so they now count at their size, for the 12 s in which their riders may return.
+A reply now counts at its `max_tokens`, as it does for the cell, where one that the checker knew to end early counted for less.
+
+I expected tests to lean on the wide excuse. Of 560 simulated tests with caches or packaged scenarios, only `test_three_stations_do_not_each_admit_one` needs any excuse for a dark cell, and the narrow one covers it. `tests/checker/test_needed_refusals.py` has a case on each side of every term.
+
 ## Two false alarms
 
 | Seed | What happened | The judge now |
@@ -46,7 +56,8 @@ The judge now reads whether a server has received an erasure. That can only make
 
 ## What still passes
 
-- An erasure may take a later reply that has moved, quotes another or has had a second primary, or if any process has started since. The servers can show the order in some of those cases, and `tests/sim/test_later_replies.py` scripts them. In `chaos` only the count limits that.
+- An erasure may take a later reply that quotes another, moved during a fault, or was unfinished when its primary changed. The servers can show the order in some of those cases, and `tests/sim/test_later_replies.py` scripts them. In `chaos` only the count limits that, and the command there reaches every running server at once, so few hear late.
+- The cache's excuse takes the two fullest other homes for neighbours, the smallest cache for every cache, and every reply at its full length at once.
 - With sound engines, erased text that is asked for again cannot be told from text that was made again.
 - An unfinished reply may keep its seat, and so its text, for 11 s more although its phone has left.
 - A share is not judged in any cell until a storm's lasting fault has ended.

@@ -39,7 +39,7 @@ In the second, the lost server's cell admitted nobody for 15.7 s. None of the si
 It called a cell dark, and the promise broken, after 15 s with no new reply. That made the waivers compulsory. It cannot share the server's forecast, and must not take the server's word, so it now excuses a refusal on the history's own evidence (`lab/check/refusals.py`):
 
 - The cell has fewer riders than at its last refusal, and has admitted none since. A cell that stays shut runs out of riders to shed, and fails 15 s later.
-- The reason was the cache, and the admitted replies and this one could fill over 45% of the smallest. That sum is over the cell's home and the two fullest others, since [one over the fleet hid planted faults](test-changes.md#from-8abbf692).
+- The reason was the cache, and the admitted replies and this one could fill over 45% of the smallest, [now 90%](narrow-excuses.md#the-cache). That sum is over the cell's home and the two fullest others, since [one over the fleet hid planted faults](test-changes.md#from-8abbf692).
 
 This is weaker than failing every refusal that the forecast does not need.
 

@@ -492,6 +492,8 @@ With trees, only 83% are on time for that price, and neither case tests the defa
 | 21e68053 | A full cell's drain has 22 s in all, for 20 s and then 2 s. | The last step took 2.8 to 7.3 s in three of six other seeds of 0.6.0. Nothing now bounds that step by itself. |
 | cd0e7bc2 | The judge lets unread tokens give way to a text that another cell saved and never acknowledged. It reads a doubt from the last recovery's record. | Both were false alarms, and each has a planted fault just outside it. It also newly owes replies that are plainly later than an erasure. |
 | d90df9cf | The judge owes no expiry for the time that only a stopped primary's disk saw. | Two seeds were false alarms. A test plants overdue text across a takeover. |
+| 1ec407f5 | The judge lets a record list a site disk that lacks what the home has brought, while the doubt is of that disk. | [The alarm was false](bugs/paused-site-disk-stays-listed.md). A script shows that the short copy is not served, and two planted faults are caught. |
+| 1bdca4e5 | A full disk may drop a copy that a recovery has merged, where a test wanted it kept. | That is the fix. A new test wants it kept if the recovery went on without it. |
 | 198b7d05 | A deposed primary may acknowledge what its successor has, where it could acknowledge nothing. | It can be paused just before it sends. The promise and its row in the independent check's list changed together, and the title does not say so. No checking code changed. |
 | 4341ee13 | The tests that a date leaves a template's checksum alone are gone. | So is that feature. The changelog has the upgrade step. |
 | b4962593 | Three expected failures are replaced by tests of two new rules. | They asked a lone folder or an old process to drop text. A site that missed an upgrade now stops serving, and no test says that its erased text goes before it is upgraded. |
