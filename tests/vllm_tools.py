@@ -30,25 +30,29 @@ def vllm_settings(model, *arguments, **changes):
     return ModelSettings(name=f"vllm:{model}", vllm_python=str(PYTHON), vllm_args=arguments, **small)
 
 
-def own_replies(model, questions, max_tokens):
-    """The tokens that vLLM itself gives in fp32, with its own template, tokenizer, scheduler and sampler."""
+def own_replies(model, questions, max_tokens, rules=None):
+    """The greedy tokens that vLLM itself gives in fp32, with its own template, tokenizer, scheduler and sampler.
+
+    `rules` has more of vLLM's sampling parameters for each question.
+    """
     from draftcell.models.real.files import ModelFiles
 
     (files := ModelFiles(model)).fetch_weights()
     environment = os.environ | USUAL | FORCED | {"OMP_NUM_THREADS": "1"}
-    asked = json.dumps([str(files.folder), questions, max_tokens])
+    asked = repr([str(files.folder), questions, max_tokens, rules or [{}] * len(questions)])
     done = subprocess.run([PYTHON, "-P", "-c", OWN_REPLIES, asked], env=environment, stdout=subprocess.PIPE, check=True)
     return json.loads(done.stdout.splitlines()[-1])
 
 
 OWN_REPLIES = """
-import json, sys
+import ast, json, sys
 from vllm import LLM, SamplingParams
 
-model, questions, max_tokens = json.loads(sys.argv[1])
+model, questions, max_tokens, rules = ast.literal_eval(sys.argv[1])
 llm = LLM(model, dtype="float32", enforce_eager=True, max_model_len=1024, kv_cache_memory_bytes=2**28)
 chats = [[{"role": "user", "content": question}] for question in questions]
-outputs = llm.chat(chats, SamplingParams(temperature=0, max_tokens=max_tokens), use_tqdm=False)
+sampling = [SamplingParams(temperature=0, max_tokens=max_tokens, **each) for each in rules]
+outputs = llm.chat(chats, sampling, use_tqdm=False)
 print(json.dumps([list(output.outputs[0].token_ids) for output in outputs]))
 """
 

@@ -7,12 +7,12 @@ import psutil
 import pytest
 from model_tools import Bench, Session
 from msgspec.structs import asdict, replace
-from vllm_tools import vllm_settings
+from vllm_tools import own_replies, vllm_settings
 
 from draftcell.errors import UserError
 from draftcell.models.base import Job
 from draftcell.models.conformance import verify
-from draftcell.models.text import reply_text
+from draftcell.models.text import ChatMessage, reply_text
 from draftcell.models.tools import json_grammar
 from draftcell.protocol.phone import Decoding, Finish, Request
 
@@ -60,6 +60,23 @@ def test_every_rule_gives_the_reply_of_the_servers_own_pass_in_a_batch_with_draf
         (each.tokens, each.finish) for each in expected.values()
     ]
     assert json.loads(reply_text(vllm.text, sessions[-1].tokens)).keys() == {"late"}
+
+
+def test_each_penalty_gives_the_greedy_reply_of_vllms_own_sampler_under_drafts(vllm, tiny_model):
+    penalties = [
+        {"presence_penalty": 2.0},
+        {"frequency_penalty": 1.5},
+        {"repetition_penalty": 1.5},
+        {"logit_bias": {70: 6.0, 300: 9.0}},
+        {"presence_penalty": 0.5, "frequency_penalty": -0.25, "repetition_penalty": 1.3, "logit_bias": {70: 6.0}},
+    ]
+    question, tokens, rules = "Next train?", 60, [{}, *penalties]
+    plain, *penalised = expected = own_replies(tiny_model, [question] * len(rules), tokens, rules)
+    assert plain not in penalised
+    prompt = vllm.text.chat_prompt([ChatMessage("user", question)])
+    sessions = [Session(Request(prompt, 1, tokens, decoding=Decoding(**each))) for each in rules]
+    vllm.finish(sessions, lambda session: session.guess(expected[sessions.index(session)], 9, right=6))
+    assert [session.tokens for session in sessions] == expected
 
 
 def test_a_reply_goes_on_after_vllm_is_killed(vllm, own):
