@@ -2,26 +2,24 @@
 
     python benchmarks/dialogues.py DATA_SET > questions.txt
     python benchmarks/beside_vllm.py samples questions.txt corpus.jsonl      # once
-    taskset -c 0-5 python benchmarks/beside_vllm.py vllm questions.txt
-    taskset -c 0-5 python benchmarks/beside_vllm.py cell questions.txt
-    taskset -c 0-5 python benchmarks/beside_vllm.py cell questions.txt --corpus corpus.jsonl
+    taskset -c 0-5 python benchmarks/beside_vllm.py compare questions.txt --corpus corpus.jsonl
 
-Put the `vllm` command on PATH. The engine has a thread on every core but one, as `vllm serve` chooses for itself, and
-the riders and all other processes share those cores. A cell also needs a standby, whose vLLM checks nothing but
-prefills what a failover would need. It has the second half of the cores, as on a second machine, and `vllm serve`
-leaves those unused. With `--standby-cores 0` both engines share all of them.
-Riders ask without pause, and never one of the corpus's questions. With `--replies FILE`, each run adds its whole
-replies to that file, and counts those that differ from an earlier run's.
+Put the `vllm` command on PATH. `vllm serve`, a cell with no drafts and a cell that guesses all start, and then take
+turns with the same questions, since a machine's speed drifts by more than they differ.
+Each engine has a thread on every core but one, as `vllm serve` chooses for itself, and the riders and all other
+processes share those cores. A cell also needs a standby, whose vLLM checks nothing but prefills what a failover would
+need. It has the lower half of the cores, as on a second machine, and `vllm serve` leaves those unused.
+Riders ask without pause, and never one of the corpus's questions or one that a cache might have.
 """
 
 import asyncio
 import itertools
-import json
 import os
 import subprocess
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import median
@@ -34,13 +32,15 @@ from dialogues import SYSTEM
 
 from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, Child, Children, Ports
 from draftcell.models.load import load_text
-from draftcell.models.vllm.process import find_python
+from draftcell.models.text import Text
+from draftcell.models.vllm.process import USUAL, find_python
 from draftcell.settings import CellSettings, Fleet, ModelSettings, ServerSettings, save_fleet
 
 SAMPLED = 800  # the first questions, which only the corpus has
 REPLY_TOKENS = 96
 CONTEXT_TOKENS = 2048
 CACHE_MB = 2048
+SETTLE_S = 2.0  # for the last turn's riders to be forgotten
 SERVE = "vllm.entrypoints.launchers.api_server.entry"  # `vllm serve`, whose own command fails in the CPU build
 CORES = sorted(os.sched_getaffinity(0))
 
@@ -59,13 +59,13 @@ class Setup:
     standby_cores: int = len(CORES) // 2
     riders: Annotated[tuple[int, ...], cyclopts.Parameter(consume_multiple=True)] = (1, 8, 64)
     temperature: float = 0.0
-    seconds: float = 15.0
-    replies: Path | None = None
+    seconds: float = 20.0
+    rounds: int = 3
     logs: Path | None = None
 
     @property
     def cores(self) -> list[int]:
-        return CORES[: len(CORES) - self.standby_cores]
+        return CORES[self.standby_cores :]
 
 
 @dataclass
@@ -77,6 +77,15 @@ class Answer:
 
     def text_at(self, moment: float) -> str:
         return "".join(piece for at, piece in self.pieces if at <= moment)
+
+
+@dataclass
+class Contender:
+    name: str
+    sdk: openai.AsyncOpenAI
+    children: list[Child]
+    rates: defaultdict[int, list[float]] = field(default_factory=lambda: defaultdict(list))  # by the number of riders
+    replies: dict[str, str] = field(default_factory=dict)  # the whole ones, by question
 
 
 async def ride(sdk: openai.AsyncOpenAI, setup: Setup, questions: Iterator[str], answers: list[Answer]) -> None:
@@ -91,47 +100,57 @@ async def ride(sdk: openai.AsyncOpenAI, setup: Setup, questions: Iterator[str], 
         answer.whole = True
 
 
-async def crowd(sdk: openai.AsyncOpenAI, setup: Setup, riders: int, questions: list[str]) -> list[Answer]:
-    """Prints the tokens a second of the text that arrived after the warm-up, which one tokenizer counts for both."""
-    warmup_s, answers, unasked = 1 + riders / 10, list[Answer](), itertools.cycle(questions)
+async def crowd(contender: Contender, setup: Setup, text: Text, riders: int, questions: list[str]) -> None:
+    """Notes the tokens a second of the text that arrived after the warm-up, which one tokenizer counts for all."""
+    warmup_s, answers, unasked = 1 + riders / 10, list[Answer](), iter(questions)
     start = time.monotonic() + warmup_s
     end = start + setup.seconds
     with suppress(TimeoutError):
         async with asyncio.timeout(warmup_s + setup.seconds), asyncio.TaskGroup() as group:
             for _ in range(riders):
-                group.create_task(ride(sdk, setup, unasked, answers))
+                group.create_task(ride(contender.sdk, setup, unasked, answers))
                 await asyncio.sleep(warmup_s / 2 / riders)
-    encode = load_text(setup.model).encode_replies
-    before, after = (sum(map(len, encode([each.text_at(moment) for each in answers]))) for moment in (start, end))
-    first_s = [each.pieces[0][0] - each.asked_at for each in answers if each.pieces]
+    if len(answers) == len(questions):
+        raise SystemExit("the riders ran out of questions, so give more, or fewer rounds or seconds")
+    before, after = (sum(map(len, text.encode_replies([each.text_at(at) for each in answers]))) for at in (start, end))
     rate = (after - before) / setup.seconds
+    contender.rates[riders].append(rate)
+    contender.replies |= {each.question: each.text_at(time.monotonic()) for each in answers if each.whole}
+    first_s = [each.pieces[0][0] - each.asked_at for each in answers if each.pieces]
     waits = f"first token in {median(first_s):.2f} s, at worst {max(first_s):.2f} s"
-    print(f"{riders:3} riders: {rate:6.1f} tokens/s; {waits}; {len(answers) - len(first_s)} had none yet", flush=True)
-    return answers
+    unanswered = f"{len(answers) - len(first_s)} had none yet"
+    print(f"{contender.name:12}{riders:3} riders: {rate:6.1f} tokens/s; {waits}; {unanswered}", flush=True)
+    await asyncio.sleep(SETTLE_S)
 
 
-async def ready(sdk: openai.AsyncOpenAI, setup: Setup, children: list[Child]) -> None:
-    while all(child.running for child in children):
+async def ready(contender: Contender, setup: Setup) -> None:
+    while all(child.running for child in contender.children):
         with suppress(openai.APIError):
-            return await ride(sdk.with_options(max_retries=0), setup, iter(["Hello"]), [])
+            return await ride(contender.sdk.with_options(max_retries=0), setup, iter(["Hello"]), [])
         await asyncio.sleep(0.5)
-    raise SystemExit(next(child.last_words() for child in children if not child.running))
+    raise SystemExit(next(child.last_words() for child in contender.children if not child.running))
 
 
-async def measure(port: int, setup: Setup, questions: Path, children: list[Child]) -> None:
-    unsampled, replies = questions.read_text().splitlines()[SAMPLED:], {}
-    async with openai.AsyncOpenAI(base_url=f"http://{LOOPBACK}:{port}/v1", api_key="unused", max_retries=100) as sdk:
-        await ready(sdk, setup, children)
-        for number, riders in enumerate(setup.riders):  # no question twice, or a cache might have its answer
-            answers = await crowd(sdk, setup, riders, unsampled[number :: len(setup.riders)])
-            replies |= {each.question: each.text_at(time.monotonic()) for each in answers if each.whole}
-    if setup.replies is not None:
-        earlier = json.loads(setup.replies.read_text()) if setup.replies.exists() else {}
-        common = earlier.keys() & replies.keys()
-        print(
-            f"{sum(earlier[key] != replies[key] for key in common)} of {len(common)} replies differ from earlier ones"
-        )
-        setup.replies.write_text(json.dumps(replies | earlier))
+async def take_turns(contenders: list[Contender], setup: Setup, questions: Path) -> None:
+    """Each goes first in turn."""
+    text, unsampled = load_text(setup.model), questions.read_text().splitlines()[SAMPLED:]
+    for contender in contenders:
+        await ready(contender, setup)
+    turns = list(itertools.product(range(setup.rounds), setup.riders))
+    for number, (first, riders) in enumerate(turns):
+        for place in range(len(contenders)):
+            contender = contenders[(first + place) % len(contenders)]
+            await crowd(contender, setup, text, riders, unsampled[number :: len(turns)])
+
+
+def report(baseline: Contender, other: Contender) -> None:
+    for riders, rates in other.rates.items():
+        ratios = [own / theirs for own, theirs in zip(rates, baseline.rates[riders], strict=True)]
+        each_round = ", ".join(f"{ratio:.2f}" for ratio in ratios)
+        print(f"{other.name:12}{riders:3} riders: {median(ratios):.2f} times {baseline.name} ({each_round})")
+    common = baseline.replies.keys() & other.replies.keys()
+    differing = sum(baseline.replies[question] != other.replies[question] for question in common)
+    print(f"{other.name:12}{differing} of {len(common)} replies differ from those of {baseline.name}")
 
 
 @asynccontextmanager
@@ -145,7 +164,9 @@ async def workplace(setup: Setup) -> AsyncIterator[tuple[Path, Children, Ports]]
         yield Path(folder), children, ports
 
 
-def start_cell(setup: Setup, corpus: Path | None, folder: Path, children: Children, ports: Ports) -> Path:
+def start_servers(setup: Setup, corpus: Path | None, folder: Path, children: Children, ports: Ports) -> Path:
+    """Returns their fleet file. Their logs have the folder's name."""
+
     def server(name: str) -> ServerSettings:
         own = {"port": next(ports), "peer_port": next(ports), "admin_port": next(ports)}
         return ServerSettings(name=name, **own)
@@ -160,43 +181,63 @@ def start_cell(setup: Setup, corpus: Path | None, folder: Path, children: Childr
     )
     servers, cells = (server("a"), server("b")), (CellSettings(id=0, home="a"),)
     fleet = Fleet(servers=servers, cells=cells, model=model, lend=False, corpus=corpus and str(corpus.absolute()))
+    folder.mkdir(exist_ok=True)
     save_fleet(file := folder / "fleet.toml", fleet)
-    for name, cores in (("a", setup.cores), ("b", CORES[len(setup.cores) :])):
+    for name, cores in (("a", setup.cores), ("b", CORES[: setup.standby_cores])):
         options = "--fleet", file, "--name", name, "--data", folder / name
-        children.start(name, *DRAFTCELL, "serve", *options, cores=cores)
+        children.start(f"{folder.name}-{name}", *DRAFTCELL, "serve", *options, cores=cores)
     return file
 
 
-@app.command
-async def vllm(questions: Path, *, setup: Setup = Setup()) -> None:  # noqa: B008
-    """`vllm serve`, with its own defaults but for the sizes."""
-    async with workplace(setup) as (_, children, ports):
-        os.environ["VLLM_NO_USAGE_STATS"] = "1"
-        sizes = "--max-model-len", CONTEXT_TOKENS, "--kv-cache-memory-bytes", CACHE_MB * 2**20
-        address = "--host", LOOPBACK, "--port", (port := next(ports))
-        children.start(
-            "vllm", find_python(ModelSettings()), "-m", SERVE, "--model", setup.model, *address, *sizes, *setup.vllm_arg
-        )
-        await measure(port, setup, questions, children.all)
+def connect(port: int) -> openai.AsyncOpenAI:
+    return openai.AsyncOpenAI(base_url=f"http://{LOOPBACK}:{port}/v1", api_key="unused", max_retries=100)
+
+
+def start_vllm(setup: Setup, children: Children, ports: Ports) -> Contender:
+    """`vllm serve`, with its own defaults but for the sizes. It gets the huge pages that a cell's vLLM has."""
+    variables = "VLLM_NO_USAGE_STATS=1", f"GLIBC_TUNABLES={USUAL['GLIBC_TUNABLES']}"
+    sizes = "--max-model-len", CONTEXT_TOKENS, "--kv-cache-memory-bytes", CACHE_MB * 2**20
+    address = "--host", LOOPBACK, "--port", (port := next(ports))
+    command = find_python(ModelSettings()), "-m", SERVE, "--model", setup.model, *address, *sizes, *setup.vllm_arg
+    return Contender("vllm serve", connect(port), [children.start("vllm", "env", *variables, *command)])
+
+
+def start_cell(setup: Setup, corpus: Path | None, folder: Path, children: Children, ports: Ports) -> Contender:
+    """Behind a gateway that does not draft. With a corpus, the server guesses."""
+    earlier = len(children.all)
+    fleet, port = start_servers(setup, corpus, folder, children, ports), next(ports)
+    children.start(f"{folder.name}-gateway", *DRAFTCELL, "gateway", "--fleet", fleet, "--port", port)
+    return Contender(folder.name, connect(port), children.all[earlier:])
+
+
+async def corpus_loaded(cell: Contender) -> None:
+    """A server loads it while it serves."""
+    *servers, _ = cell.children
+    while any(server.running and "guessing from" not in server.log.read_text() for server in servers):
+        await asyncio.sleep(0.5)
 
 
 @app.command
-async def cell(questions: Path, *, corpus: Path | None = None, setup: Setup = Setup()) -> None:  # noqa: B008
-    """A cell behind a gateway that does not draft. With a corpus, the server guesses."""
-    async with workplace(setup) as (folder, children, ports):
-        fleet, port = start_cell(setup, corpus, folder, children, ports), next(ports)
-        servers = list(children.all)
-        children.start("gateway", *DRAFTCELL, "gateway", "--fleet", fleet, "--port", port)
-        while corpus and any(each.running and "guessing from" not in each.log.read_text() for each in servers):
-            await asyncio.sleep(0.5)  # a server loads its corpus while it serves
-        await measure(port, setup, questions, children.all)
+async def compare(questions: Path, *, corpus: Path | None = None, setup: Setup = Setup()) -> None:  # noqa: B008
+    """Prints every turn, and then the cells' tokens a second over those of `vllm serve` in the same round."""
+    async with workplace(setup) as (folder, children, ports), AsyncExitStack() as stack:
+        baseline = start_vllm(setup, children, ports)
+        cells = [start_cell(setup, None, folder / "cell", children, ports)]
+        if corpus is not None:
+            cells.append(start_cell(setup, corpus, folder / "guessing", children, ports))
+            await corpus_loaded(cells[-1])
+        for contender in (baseline, *cells):
+            await stack.enter_async_context(contender.sdk)
+        await take_turns([baseline, *cells], setup, questions)
+    for cell in cells:
+        report(baseline, cell)
 
 
 @app.command
 async def samples(questions: Path, corpus: Path, *, setup: Setup = Setup()) -> None:  # noqa: B008
     """Makes the corpus as an operator would."""
     async with workplace(setup) as (folder, children, ports):
-        fleet = start_cell(setup, None, folder, children, ports)
+        fleet = start_servers(setup, None, folder / "cell", children, ports)
         (folder / "questions").write_text("\n".join(questions.read_text().splitlines()[:SAMPLED]))
         (folder / "system").write_text(SYSTEM)
         options = "--system-file", folder / "system", "--max-tokens", REPLY_TOKENS, "--patience-s", 600
