@@ -135,3 +135,4 @@ def main(server: Connection) -> None:
     server.send_bytes(encode(loaded))
     while True:  # no variable holds a rider's text while it waits
         server.send_bytes(executor.collective_rpc("run_pass", args=(server.recv_bytes(),))[0])
+        executor.collective_rpc("end_pass")  # while the server plans the next

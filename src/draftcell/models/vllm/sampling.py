@@ -20,7 +20,7 @@ LOW_HALF = 2**32 - 1
 
 def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]]) -> list[int]:
     """A token for each row of logits. With each row's draw comes how far it is beyond that draw's position."""
-    tokens = logits.argmax(dim=1)
+    tokens = _highest(logits)
     sampled = [(row, draw, ahead) for row, (draw, ahead) in enumerate(draws) if draw and draw.temperature]
     size = max(CHUNK_LOGITS.get(logits.device.type, DEVICE_CHUNK_LOGITS) // logits.shape[1], 1)
     for first in range(0, len(sampled), size):
@@ -41,7 +41,15 @@ def _sample(logits: torch.Tensor, draws: list[Draw], keys: list[tuple[int, int]]
         gumbel = torch.from_numpy(np.stack([noise(seed, position, logits.shape[1]) for seed, position in keys]))
     else:
         gumbel = noise_by_formula(keys, logits.shape[1], logits.device)
-    return gumbel.mul_(temperatures).add_(logits).argmax(dim=1)
+    return _highest(gumbel.mul_(temperatures).add_(logits))
+
+
+def _highest(scores: torch.Tensor) -> torch.Tensor:
+    """The place of each row's first highest score. On a CPU, only NumPy's search uses vector instructions."""
+    if scores.device.type != "cpu":
+        return scores.argmax(dim=1)
+    wide = scores.to(torch.promote_types(scores.dtype, torch.float32))  # NumPy has no bfloat16
+    return torch.from_numpy(wide.numpy().argmax(axis=1))
 
 
 def _least_kept(logits: torch.Tensor, temperatures: torch.Tensor, draws: list[Draw]) -> torch.Tensor:

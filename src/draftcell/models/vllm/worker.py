@@ -48,13 +48,15 @@ class Passes:
         self.execute_model(_step(self._rows))
         logits, runner.execute_model_state = runner.execute_model_state.logits, None
         scores = _scores(logits, {name: self._rows[name] for name in self._order}) if self.rank == 0 else {}
-        answer = encode([scores.get(name, []) for name in self._rows])
+        return encode([scores.get(name, []) for name in self._rows])
 
+    @torch.inference_mode()
+    def end_pass(self) -> None:
+        """Makes vLLM forget the last pass's requests."""
         finished = SchedulerOutput.make_empty()
         finished.finished_req_ids = set(self._rows)
         self.execute_model(finished)
         self._rows = {}
-        return answer
 
 
 def _step(rows: dict[str, Row]) -> Any:
