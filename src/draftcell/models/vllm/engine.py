@@ -9,6 +9,7 @@ import msgspec
 
 from draftcell.models.plugin.find import describe
 from draftcell.models.plugin.interfaces import EngineError
+from draftcell.models.vllm.cores import unbind
 from draftcell.models.vllm.messages import Loaded, Start
 from draftcell.protocol.phone import encode
 
@@ -81,11 +82,16 @@ def engine_arguments(start: Start, on_cpu: bool) -> Any:
 
 def load(start: Start) -> tuple[Any, Loaded]:
     """vLLM's executor, with the weights loaded, the cache allocated and its graphs captured."""
+    cores = os.sched_getaffinity(0)
+
     import vllm
 
     release = check_release(vllm.__version__)
 
     import torch
+
+    bind = unbind(cores)
+
     from vllm.platforms import current_platform
 
     on_cpu = current_platform.is_cpu()
@@ -103,6 +109,8 @@ def load(start: Start) -> tuple[Any, Loaded]:
     if len(specs) != 1 or not isinstance(specs[0], AttentionSpec) or not config.scheduler_config.enable_chunked_prefill:
         raise EngineError("only a model whose layers all have causal attention can take back a wrong draft")
     core.model_executor.collective_rpc("take_over")
+    if on_cpu and config.parallel_config.tensor_parallel_size == 1:  # so this thread is the one that runs the model
+        bind()
 
     model = config.model_config
     settings = {

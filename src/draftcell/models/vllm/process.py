@@ -8,10 +8,10 @@ from pathlib import Path
 from threading import Event
 
 import msgspec
-import psutil
 
 from draftcell.models.plugin.child import Child, Program
 from draftcell.models.plugin.interfaces import EngineError
+from draftcell.models.vllm.cores import thread_variables
 from draftcell.models.vllm.messages import Loaded, Row, Scores, Start
 from draftcell.protocol.phone import encode
 from draftcell.settings import ModelSettings
@@ -32,6 +32,7 @@ USUAL = {
     "VLLM_LOGGING_LEVEL": "ERROR",
     "VLLM_HOST_IP": "127.0.0.1",  # or torch's process group would listen on the network
     "GLOO_SOCKET_IFNAME": "lo",
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # a CPU reads the weights more quickly from huge pages
     "PYTHONWARNINGS": "ignore::FutureWarning",
 }
 
@@ -57,8 +58,7 @@ def check_python(python: str) -> None:
 
 def vllm_program(settings: ModelSettings, closed: Event) -> Program:
     check_python(python := find_python(settings))
-    cores = len(psutil.Process().cpu_affinity())
-    threads = {"OMP_NUM_THREADS": str(min(settings.threads, cores))}
+    threads = thread_variables(settings.threads, sorted(os.sched_getaffinity(0)))
     environment = USUAL | dict(os.environ) | threads | FORCED
     return Program(str(LAUNCH), closed, (python, "-P"), environment)
 
