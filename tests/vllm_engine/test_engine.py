@@ -1,6 +1,7 @@
 """A tiny model in the real vLLM, beside the same model in the server's own pass."""
 
 import json
+import os
 from contextlib import closing
 
 import psutil
@@ -26,8 +27,12 @@ SCHEMA = {
 PLAIN = Request("The next train", 3, 40, prefix=("Answer riders briefly. " * 5,))
 
 
-def on_vllm(runner, model, *arguments):
-    settings = asdict(vllm_settings(model, *arguments))
+def vllm_processes():
+    return [each for each in psutil.Process().children() if any("launch.py" in word for word in each.cmdline())]
+
+
+def on_vllm(runner, model, *arguments, **changes):
+    settings = asdict(vllm_settings(model, *arguments, **changes))
     del settings["fixed_ms"]
     return Bench(runner, **settings)
 
@@ -82,13 +87,29 @@ def test_each_penalty_gives_the_greedy_reply_of_vllms_own_sampler_under_drafts(v
 def test_a_reply_goes_on_after_vllm_is_killed(vllm, own):
     session, expected = Session(PLAIN), own.alone(PLAIN).tokens
     assert vllm.step(session, expected[:9]) == expected[:10]
-    [process] = [each for each in psutil.Process().children() if any("launch.py" in word for word in each.cmdline())]
+    [process] = vllm_processes()
     process.kill()
     job = Job(session.id, PLAIN, session.tokens, 10, expected[10:12])
     [verdict] = vllm.runner.run(verify(vllm.verifier, [job]))  # which waits however long the restart takes
     session.tokens += verdict.tokens
     assert session.tokens == expected[:13]
     assert vllm.finish([session])[0].tokens == expected
+
+
+def test_only_the_threads_that_run_the_model_are_bound_to_cores(runner, tiny_model):
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < 3:
+        pytest.skip("threads are bound only on three cores or more")
+    earlier = psutil.Process().children()
+    os.sched_setaffinity(0, cores[:3])
+    try:
+        bench = on_vllm(runner, tiny_model, threads=2)
+    finally:
+        os.sched_setaffinity(0, cores)
+    with closing(bench.verifier):
+        [process] = [each for each in vllm_processes() if each not in earlier]
+        allowed = [sorted(os.sched_getaffinity(thread.id)) for thread in process.threads()]
+    assert [each for each in allowed if each != cores[:3]] == [[cores[0]], [cores[1]]]
 
 
 def test_an_argument_that_the_server_owns_is_refused(runner, tiny_model):

@@ -6,6 +6,7 @@ import pytest
 from model_tools import Bench
 
 from draftcell.errors import UserError
+from draftcell.models.vllm.cores import thread_variables
 from draftcell.server.preflight import check_model
 from draftcell.settings import ModelSettings
 
@@ -56,3 +57,14 @@ def test_an_environment_without_vllm_is_named_with_the_setting(runner, tiny_mode
 def test_a_server_does_not_agree_to_settings_with_which_it_could_not_start_vllm(runner, tiny_model):
     with pytest.raises(UserError, match="has no vLLM"):
         runner.run(check_model(ModelSettings(name=f"vllm:{tiny_model}", vllm_python=sys.executable)))
+
+
+@pytest.mark.parametrize(
+    ("threads", "cores", "bound_to"),
+    [(2, [4, 6, 7], "4 6"), (8, [0, 1, 2, 3], None), (2, [0, 1, 2, 3], None), (1, [0, 1], None)],
+)
+def test_threads_keep_their_cores_only_if_they_leave_just_one(threads, cores, bound_to):
+    variables = thread_variables(threads, cores)
+    assert variables.get("GOMP_CPU_AFFINITY") == bound_to
+    assert ("GOMP_SPINCOUNT" in variables) == (bound_to is not None)
+    assert int(variables["OMP_NUM_THREADS"]) <= len(cores)
