@@ -76,6 +76,9 @@ A takeover needs the store, so a standby always hears of the erasure before it c
 
 This cost a healthy cell one test of an empty list for each release.
 
+In 800 random scripts, a later reply's primary was lost during an outage of the store, after up to three other events such as a kill, a pause or a cut. The reply was kept whole in 709, and taken in 91. None left a short copy.
+On three real servers that were cut off from etcd, with the primary killed, the later reply went on in one run, and the earlier one was not served. Before the fix, the later one was not served either.
+
 I had listed a reply that moved back to a cell among those that are taken. A script shows that it is spared, as long as that cell's primary knows the age of its own copy.
 
 ## An age that shrank on its way
