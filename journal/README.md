@@ -123,6 +123,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [A radio that drops out](blackouts.md)
 - [Messages that arrive late](late-messages.md)
 - [A gateway at the station](station-gateway.md)
+- [The operator's rules](operators-rules.md)
 - [When a client gives up](patience.md)
 - [A phone resumes every reply that it remembers by its hash](remembered-replies.md)
 
