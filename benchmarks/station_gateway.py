@@ -1,12 +1,19 @@
 """What a station's gateway adds to a first token, while it holds many riders' streams. On real processes.
 
-    python benchmarks/station_gateway.py [STREAMS PROBES FIRST_PORT]
+    python benchmarks/station_gateway.py [STREAMS PROBES FIRST_PORT BATCH BATCH_MS]
 
-The stand-in gives every stream five tokens a second. Probes take turns: a new rider through the gateway, whose token
-must be checked first, and a new phone that dials the cell itself. Each waits for a batch, so compare their spreads.
+The stand-in gives each stream just over five tokens a second, which is reading speed, in batches of 100. With
+`1000 180` it gives them all a token at once, so the gateway's work comes in bursts. A cell has 1,000 seats and keeps
+ten for the staff, and the probes need a few.
+
+Probes take turns: a new rider through the gateway, whose token must be checked first, and a new phone that dials the
+cell itself. Each waits for the cell, so what the gateway adds is the difference between their percentiles. The streams
+are read by another process, so that reading them delays no probe, and every text is checked.
 """
 
 import asyncio
+import json
+import multiprocessing
 import random
 import re
 import secrets
@@ -20,36 +27,86 @@ from pathlib import Path
 
 import aiohttp
 import numpy as np
+import psutil
 import uvloop
 
 from draftcell.client import Client, RefusedError, Request
 from draftcell.gateway.pool import SEAT_WITHIN_S
+from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.processes import DRAFTCELL
+from draftcell.models.standin.words import Words
+from draftcell.models.text import reply_text
 from draftcell.net.credentials import Credentials
+from draftcell.net.process import prepare
 from draftcell.settings import CellSettings, Fleet, ModelSettings, ServerSettings, cell_urls, save_fleet
 
-JOIN_S = 30
+JOIN_S = 15
 AT_ONCE = 4  # probes
+STREAM_TOKENS = 1500
+READ_EVERY_S = 0.02
 DELTA = b"event: response.output_text.delta"
 
 
-async def measure(fleet, url, streams, probes):
-    issuer, deltas, waits_s = Credentials(fleet.secret_file), [0] * streams, {"gateway": [], "direct": []}
+def session():
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout())
 
-    def post(name, tokens):
-        body = {"model": "any", "input": "Next train?", "max_output_tokens": tokens, "stream": True}
-        return http.post(f"{url}/responses", json=body, headers=issuer.headers("phone", name))
+
+def post(http, url, issuer, name, tokens, **fields):
+    body = {"model": "any", "input": "Next train?", "max_output_tokens": tokens, "stream": True, **fields}
+    return http.post(f"{url}/responses", json=body, headers=issuer.headers("phone", name))
+
+
+def is_true(seed, body):
+    """Whether a stream's events, as far as they came, have the model's own text."""
+    events = [json.loads(each.partition(b"data: ")[2]) for each in body.split(b"\n\n")[:-1] if each.startswith(DELTA)]
+    true = reply_text(Words(), target_reply(1, Request("user: Next train?\nassistant:", seed, STREAM_TOKENS)))
+    return true.startswith("".join(event["delta"] for event in events))
+
+
+async def read_streams(fleet, url, streams, parent):
+    """Until the parent has said twice that it is time: for the probes to begin, and to end."""
+    issuer, bodies, seeds = Credentials(fleet.secret_file), {}, count()
 
     async def read(number):
         await asyncio.sleep(JOIN_S * number / streams)
         while True:
-            async with post(f"rider {number}", 8000) as response:
-                async for line in response.content:
-                    deltas[number] += line.startswith(DELTA)
-            await asyncio.sleep(1)
+            seed = next(seeds)
+            async with post(http, url, issuer, f"rider {number}", STREAM_TOKENS, seed=seed) as response:
+                chunks = bodies[number, seed] = []
+                async for chunk in response.content.iter_any():
+                    chunks.append(chunk)
+            await asyncio.sleep(0 if response.ok else 1)
+
+    async def doze():
+        """A reader that slept on its sockets would have the gateway pay to wake it, as no distant phone does."""
+        while True:
+            time.sleep(READ_EVERY_S)
+            for _ in range(3):
+                await asyncio.sleep(0)
+
+    async def chunks_so_far():
+        await asyncio.to_thread(parent.recv)
+        return {key: len(chunks) for key, chunks in bodies.items()}, time.monotonic()
+
+    async with session() as http:
+        readers = [asyncio.create_task(read(number)) for number in range(streams)] + [asyncio.create_task(doze())]
+        (before, began), (_, ended) = await chunks_so_far(), await chunks_so_far()
+        for reader in readers:
+            reader.cancel()
+        await asyncio.gather(*readers, return_exceptions=True)
+    rates = np.zeros(streams)
+    for key, chunks in bodies.items():
+        rates[key[0]] += b"".join(chunks[before.get(key, 0) :]).count(DELTA) / (ended - began)
+    wrong = sum(not is_true(seed, b"".join(chunks)) for (_, seed), chunks in bodies.items())
+    ran = f"{np.count_nonzero(rates)} of {streams} streams ran"
+    print(f"{ran}: median {np.median(rates):.1f} deltas/s, least {rates.min():.1f}; {wrong} wrong texts")
+
+
+async def probe(fleet, url, probes):
+    issuer, waits_s = Credentials(fleet.secret_file), {"gateway": [], "direct": []}
 
     async def through_the_gateway(name):
-        async with post(name, 3) as response:
+        async with session() as http, post(http, url, issuer, name, 3) as response:
             async for line in response.content:
                 if line.startswith(DELTA):
                     return time.monotonic()
@@ -63,30 +120,41 @@ async def measure(fleet, url, streams, probes):
                 return time.monotonic()
         return np.inf
 
-    async def probe():
+    async def take_turns():
         for _ in range(probes // AT_ONCE):
             for way, ask in ("gateway", through_the_gateway), ("direct", directly):
                 await asyncio.sleep(random.uniform(0, 0.2))
                 began = time.monotonic()
                 waits_s[way].append(await ask(secrets.token_hex(8)) - began)
 
-    connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout()
-    async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
-        readers = [asyncio.create_task(read(number)) for number in range(streams)]
-        await asyncio.sleep(JOIN_S + 5)
-        before, began = np.array(deltas), time.monotonic()
-        await asyncio.gather(*(probe() for _ in range(AT_ONCE)))
-        rates = (np.array(deltas) - before) / (time.monotonic() - began)
-        for reader in readers:
-            reader.cancel()
-    print(f"{np.count_nonzero(rates)} of {streams} streams ran: median {np.median(rates):.1f} deltas/s,", end=" ")
-    print(f"least {rates.min():.1f}")
-    for way, waits in waits_s.items():
-        p50, p90, p99 = 1000 * np.percentile(waits, [50, 90, 99], method="higher")
-        print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}; {np.isinf(waits).sum()} refused")
+    await asyncio.gather(*(take_turns() for _ in range(AT_ONCE)))
+    return waits_s
 
 
-def main(streams=980, probes=100, first_port=12_400):
+def report(waits_s):
+    found = {way: 1000 * np.percentile(waits, [50, 90, 99], method="higher") for way, waits in waits_s.items()}
+    found["added"] = found["gateway"] - found["direct"]
+    for way, (p50, p90, p99) in found.items():
+        refused = f"; {np.isinf(waits_s[way]).sum()} of {len(waits_s[way])} refused" if way in waits_s else ""
+        print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}{refused}")
+
+
+def measure(fleet, url, gateway, streams, probes):
+    ours, theirs = multiprocessing.Pipe()
+    reader = multiprocessing.Process(target=lambda: uvloop.run(read_streams(fleet, url, streams, theirs)), daemon=True)
+    reader.start()
+    time.sleep(JOIN_S + 7)
+    ours.send("begin")
+    gateway.cpu_percent()
+    waits_s = uvloop.run(probe(fleet, url, probes))
+    print(f"the gateway took {gateway.cpu_percent():.0f}% of a core, and {gateway.memory_info().rss >> 20} MiB")
+    ours.send("end")
+    reader.join()
+    report(waits_s)
+
+
+def main(streams=980, probes=400, first_port=12_400, batch=100, batch_ms=19):
+    prepare()  # for more open files
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
 
         def start(*arguments, **options):
@@ -97,15 +165,16 @@ def main(streams=980, probes=100, first_port=12_400):
         (secret := Path(folder, "secret")).write_text(secrets.token_urlsafe(32))
         ports = ({"port": at, "peer_port": at + 1, "admin_port": at + 2} for at in count(first_port, 3))
         servers = [ServerSettings(name=name, host="127.0.0.1", **next(ports)) for name in "abc"]
-        model, cells = ModelSettings(max_batch=1000, fixed_ms=200), (CellSettings(id=0, home="a"),)
-        fleet = Fleet(servers=tuple(servers), cells=cells, model=model, secret_file=str(secret))
+        model, cells = ModelSettings(max_batch=batch, fixed_ms=batch_ms), (CellSettings(id=0, home="a"),)
+        fleet = Fleet(servers=tuple(servers), cells=cells, model=model, secret_file=str(secret), lend=False)
         save_fleet(file := Path(folder, "fleet.toml"), fleet)
         for name in "abc":
             start("serve", "--name", name, "--data", Path(folder, name))
-        gateway = start("gateway", "--riders", "--port", "0", "--drafter", "none", stdout=subprocess.PIPE, text=True)
+        options = "--riders", "--port", str(first_port + 9), "--drafter", "none"
+        gateway = start("gateway", *options, stdout=subprocess.PIPE, text=True)
         url = re.search(r"http://\S+/v1", gateway.stdout.readline())[0]
-        time.sleep(10)
-        uvloop.run(measure(fleet, url, streams, probes))
+        time.sleep(5)
+        measure(fleet, url, psutil.Process(gateway.pid), streams, probes)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from draftcell.engine.seating.connections import PhoneConnection
 
 SCRIPT = """
 import asyncio, gc, weakref
-from draftcell.server import process
+from draftcell.net import process
 
 class Service:
     pass

@@ -248,9 +248,15 @@ class Phones:
 
     def riders_client(self, credential: str | TokenSource) -> Client:
         """For a rider who calls a station's gateway. It drafts nothing, since that would use the station's cores."""
-        return self._client(credential, None, remember=False)
+        return self._client(credential, None, remember=False, wired=True)
 
-    def _client(self, credential: str | TokenSource, drafter: Drafter | RankedDrafter | None, remember: bool) -> Client:
+    def _client(
+        self,
+        credential: str | TokenSource,
+        drafter: Drafter | RankedDrafter | None,
+        remember: bool,
+        wired: bool = False,
+    ) -> Client:
         try:
             return Client(
                 self.stations.servers[self.stations.cell],
@@ -262,6 +268,7 @@ class Phones:
                 patience_s=self._options.patience_s,
                 locate=self._locate,
                 remember=remember,
+                wired=wired,
             )
         except ValueError as error:
             raise UserError(str(error)) from None

@@ -20,7 +20,7 @@ from draftcell.gateway.pool import Pool
 from draftcell.gateway.riders import Riders
 from draftcell.models.load import for_many_users
 from draftcell.net.credentials import is_loopback
-from draftcell.net.process import prepare, stop_signal
+from draftcell.net.process import prepare, stop_signal, tune_interpreter
 from draftcell.net.tls import server_context
 from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.settings import Origin, TlsSettings
@@ -143,6 +143,8 @@ def gateway(
             else None,
         )
         async with app.listening(host, port, tls) as bound:
+            if riders:
+                tune_interpreter()
             url = f"http{'s' if tls else ''}://{host}:{bound}/v1"
             print(f"Serving {source.model} at {url}, {count} at a time", flush=True)
             waits = asyncio.create_task(stop.wait()), asyncio.create_task(_drain_when(drain, app, drain_s))

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import operator
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -51,6 +52,7 @@ UNTOLD_S = 20.0  # with no answer to an enquiry, after which any text may have b
 USUALLY_KEPT, NOTHING_KEPT = Kept(0, 900, ()), Kept(0, 0, ())
 
 Shared = TypeVar("Shared")
+Waker = Callable[[Callable[[], object]], object]
 Locate = Callable[[int], Awaitable[tuple[Sequence[str], int]]]
 
 
@@ -91,8 +93,10 @@ class Reply(Listener):
         new: bool = False,
         wording: Wording | None = None,
         learn: Callable[[OtherModelError], Awaitable[bool]] | None = None,
+        wake_by: Waker = operator.call,
     ) -> None:
         self._phone = phone
+        self._wake_by = wake_by
         self._learn = learn
         self._text = text
         self._patience_s = patience_s
@@ -253,7 +257,10 @@ class Reply(Listener):
 
     def advanced(self) -> None:
         self.progressed()
-        self._news.set()
+        if self._read:
+            self._wake_by(self._news.set)
+        else:
+            self._news.set()
 
     def drafted(self) -> None:
         if self._drafts_wanted:
@@ -289,6 +296,7 @@ class Client:
     A reply fails once the cell has shown no progress for `patience_s` of the time in which this process ran.
     `locate` gives a cell's present servers and number, or its successor's. It is called when no known server answers.
     `remember` is the folder in which a later run of the app finds where its replies are: True for the usual one.
+    A `wired` client saves the CPU that others spend to notice within a second that their radio has dropped out.
     """
 
     def __init__(
@@ -304,9 +312,11 @@ class Client:
         network: Network | None = None,
         locate: Locate | None = None,
         remember: Path | bool = True,
+        wired: bool = False,
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
+        self.wake_by: Waker = operator.call  # runs what wakes a reply's reader, for all but its first tokens
         self._text, self._template = text, template_sum(text)
         self._in_use = text, self._template  # the text that the app has
         self._plain: Wording | None = None  # with no wording, a phone with another tokenizer is only denied
@@ -320,7 +330,7 @@ class Client:
         drafter = drafter or NoDrafter(0 if text is None else text.tokenizer)
         token = credential if isinstance(credential, str) else Renewable(credential)
         storage = None if remember is False else FolderStorage(None if remember is True else Path(remember))
-        self._phone = Phone(self._clock, network, drafter, servers, cell, token, text, storage)
+        self._phone = Phone(self._clock, network, drafter, servers, cell, token, text, storage, wired)
         self._phone.told, self._phone.astray = self._told, self._astray
         self._linked = asyncio.Event()
         self._phone.linked = self._linked.set
@@ -400,14 +410,16 @@ class Client:
         own = Wording(template) if template and getattr(text, "wrote_chats", True) else self._plain
         self._phone.use_text(self._text)
         how = self._patience_s, seat_within_s, new, wording or own, None if wording else self._learn
-        self._reply = Reply(self._clock, self._phone, self._text, request, *how)
+        self._reply = Reply(self._clock, self._phone, self._text, request, *how, self.wake_by)
         return self._reply
 
     def resume(self, saved: Saved) -> Reply:
         """Read one of this rider's replies from its start, and go on with it. It fails rather than begin anew."""
         self._check_open()
         self._phone.use_text(self._text)
-        self._reply = Reply(self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf)
+        self._reply = Reply(
+            self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf, wake_by=self.wake_by
+        )
         return self._reply
 
     def choices(self, request: Request, n: int, *, new: bool = False) -> Iterator[Reply]:

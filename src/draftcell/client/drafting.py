@@ -153,6 +153,35 @@ class Drafting(ABC):
         links.pacer.queue(data)
 
 
+class NoDrafting(Drafting):
+    """For a reply with no drafter. It keeps only the stamp that its signs of life repeat."""
+
+    @property
+    def tokens(self) -> list[int]:
+        return []
+
+    def advance(self, reply: Sequence[int], new: list[int]) -> None:
+        pass
+
+    def obey(self, ack: Ack) -> None:
+        self._heard(ack)
+
+    def tick(self, now: float) -> None:
+        pass
+
+    def stop(self) -> None:
+        pass
+
+    def _sent_of(self, tokens: list[int]) -> int:
+        return 0
+
+    def _advance(self, reply: Sequence[int], new: list[int]) -> None:
+        pass
+
+    def _draft_on(self) -> None:
+        pass
+
+
 class Chain(Drafting):
     """Owns a plain drafter's tokens. All marks are positions in the reply, so they hold still while acks arrive."""
 

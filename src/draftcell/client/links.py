@@ -127,7 +127,10 @@ class ServerLink:
 class Links:
     """Owns which link is the primary's, and when each other server may next be dialled."""
 
-    def __init__(self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: Owner) -> None:
+    def __init__(
+        self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: Owner, wired: bool = False
+    ) -> None:
+        self._wired = wired  # so it has no radio that could drop out, and need not look out for that
         self.primary: ServerLink | None = None
         self.epoch = 0  # the primary's
         self.known_epoch = 0  # the newest on any open link, when one last spoke
@@ -595,7 +598,8 @@ class Links:
                 line.link.close()
                 self._forget(line, "it is not a member", 0)
         self._tend_silent(now)
-        self._look_out(now - late_s)
+        if not self._wired:
+            self._look_out(now - late_s)
         if self._needed and late_s <= STALL_S:
             self._ask_for_relay(now)
             if self.primary is not None and now < (lost_at := self.primary.heard_at + LOST_S) < self._tick_at:

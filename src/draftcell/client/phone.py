@@ -6,7 +6,7 @@ from functools import partial
 from urllib.parse import urlsplit
 
 from draftcell.client.credential import Renewable, check_credential
-from draftcell.client.drafting import LARGEST_COUNT, Chain, Pace
+from draftcell.client.drafting import LARGEST_COUNT, Chain, NoDrafting, Pace
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Links, ServerLink
 from draftcell.client.places import Place, Places, Storage
@@ -84,6 +84,7 @@ class Phone:
         credential: str | Renewable,
         text: Text | None = None,
         storage: Storage | None = None,
+        wired: bool = False,
     ) -> None:
         self.quoter = Quoter(text)
         self.cell = cell
@@ -95,6 +96,7 @@ class Phone:
         self.enquiries = 0
         self._clock = clock
         self._network = network
+        self._wired = wired
         self._drafter = drafter
         self._credential = credential
         self._tokenizer = drafter.tokenizer
@@ -103,7 +105,7 @@ class Phone:
             if isinstance(drafter, RankedDrafter)
             else partial(Chain, clock, drafter, Pace())
         )
-        self._no_drafting = partial(Chain, clock, NoDrafter(), Pace())
+        self._no_drafting = partial(NoDrafting, clock, Pace())
         self._ticket = 0
         self._latest: Session | None = None
         self._places = Places(clock, storage)
@@ -143,7 +145,7 @@ class Phone:
         place = self._places.of(request := checked_request(request), new)
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), self._places, place
         fits = self._drafter.tokenizer == self._tokenizer
-        drafting = self._drafting if fits else self._no_drafting
+        drafting = self._drafting if fits and not isinstance(self._drafter, NoDrafter) else self._no_drafting
         return self._begin(Session(self._clock, self.links, drafting, *asking, request, listener, wording))
 
     def resume(self, session: bytes, cell: int, listener: Listener) -> Session:
@@ -329,4 +331,4 @@ class Phone:
         check_station(servers, cell)
         credential = self._credential
         seed = check_credential(credential) if isinstance(credential, str) else credential.jitter_seed
-        return Links(self._clock, self._network, servers, seed, self)
+        return Links(self._clock, self._network, servers, seed, self, self._wired)

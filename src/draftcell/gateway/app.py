@@ -562,7 +562,8 @@ async def _send(http: web.Request, answer: Answer, call: Call, streamed: bool) -
 
     try:
         if streamed:
-            return await stream(http, events(), failure)
+            # In a task of its own, or each token would pass down through every coroutine that is waiting here.
+            return await asyncio.create_task(stream(http, events(), failure))
         response, call.outcome = web.json_response(await answer.whole()), OK
         return response
     finally:

@@ -8,6 +8,7 @@ import struct
 from collections.abc import AsyncIterator, Callable
 from typing import cast
 
+import msgspec
 from aiohttp import HttpVersion11, web
 
 from draftcell.client import ClientError
@@ -15,6 +16,7 @@ from draftcell.client.patience import awake_timeout
 
 READER_PATIENCE_S = 30.0
 FLUSH_POLL_S = 0.002
+MOST_HELD_BYTES = 16 << 10
 HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
     "Cache-Control": "no-cache, no-transform",
@@ -26,8 +28,39 @@ _ascii_json = json.JSONEncoder(separators=(",", ":")).encode
 
 
 def event(data: object, name: str = "") -> bytes:
-    head = name and f"event: {name}\n"
-    return f"{head}data: {_ascii_json(data)}\n\n".encode()
+    line = msgspec.json.encode(data)
+    if not line.isascii():
+        line = _ascii_json(data).encode()
+    if name:
+        return b"event: %b\ndata: %b\n\n" % (name.encode(), line)
+    return b"data: %b\n\n" % line
+
+
+class _Body:
+    """Owns a stream's events until the loop's next turn, and then writes them together.
+
+    A write costs more than making its event. So a gateway that falls behind does less for each token, and catches up.
+    """
+
+    def __init__(self, transport: asyncio.Transport, chunked: bool) -> None:
+        self.size = 0
+        self._transport = transport
+        self._chunked = chunked
+        self._events: list[bytes] = []
+        self._call_soon = asyncio.get_running_loop().call_soon
+
+    def add(self, data: bytes) -> None:
+        if not self._events:
+            self._call_soon(self.write)
+        self._events.append(data)
+        self.size += len(data)
+
+    def write(self) -> None:
+        data = b"".join(self._events)
+        self._events.clear()
+        self.size = 0
+        if data and not self._transport.is_closing():
+            self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
 
 
 async def stream(
@@ -42,11 +75,7 @@ async def stream(
     if transport is None or transport.is_closing():
         return response
     unframed = http.version < HttpVersion11
-
-    async def send(data: bytes) -> None:
-        async with awake_timeout(READER_PATIENCE_S):
-            await response.write(data)
-
+    body = _Body(transport, chunked=not unframed)
     try:
         with contextlib.suppress(OSError):  # the reader has gone, or has stopped reading
             if unframed:
@@ -54,11 +83,15 @@ async def stream(
             await response.prepare(http)
             try:
                 async for data in events:
-                    await send(data)
+                    body.add(data)
+                    if body.size >= MOST_HELD_BYTES or http.protocol.writing_paused:
+                        await _let_out(http, body)
             except ClientError as error:
-                await send(failure(error))
+                body.add(failure(error))
+                body.write()
                 await _flush(transport)
                 return response
+            body.write()
             if unframed and not http.secure:  # TLS marks the end itself, and closes only once that has been read
                 await _flush(transport)
                 _reset_at_close(transport, False)
@@ -67,6 +100,14 @@ async def stream(
         if not whole:
             transport.abort()
     return response
+
+
+async def _let_out(http: web.Request, body: _Body) -> None:
+    """Wait for a reader who is behind. A time limit costs as much as an event, so none is set for any other."""
+    body.write()
+    async with awake_timeout(READER_PATIENCE_S):
+        await http.writer.drain()
+    await asyncio.sleep(0)  # a long reply that is read again must not hold the loop
 
 
 async def _flush(transport: asyncio.Transport) -> None:

@@ -17,6 +17,7 @@ from draftcell.client.credential import TokenSource, check_credential, claims_of
 from draftcell.gateway.errors import ApiError, bad_key
 from draftcell.gateway.pool import RETRY_BUSY_S, Pool
 from draftcell.gateway.responses.memory import Memory
+from draftcell.gateway.turnstile import Turnstile
 
 TRUSTED_S = 10.0  # for a token that the cell has taken. The cell still checks her name whenever text is asked for.
 MOST_CHECKS = 64  # at once, so that a flood of bad tokens does not become one of links at the cell
@@ -67,6 +68,7 @@ class Riders:
         self._trusted_until: dict[str, float] = {}  # by token: a date, as its own expiry is
         self._checking = asyncio.Semaphore(MOST_CHECKS)
         self._unchecked = 0
+        self._turnstile = Turnstile()
         self._signing_in: set[Rider] = set()  # a move takes their phones along too
 
     @asynccontextmanager
@@ -122,6 +124,7 @@ class Riders:
         try:
             async with self._checking:
                 newcomer = Rider(rider_of(token), token, self._make, self._wait_s)
+                newcomer.client.wake_by = self._turnstile.enter
                 closing.callback(newcomer.pool.close)
                 self._signing_in.add(newcomer)
                 try:

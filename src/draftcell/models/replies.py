@@ -47,6 +47,7 @@ class CallReader:
         self._may_call = may_call
         self._text_may_lead = text_may_lead
         self._thought = ThoughtReader(thinking)
+        self._all_text = text_may_lead and thinking == Thinking.NONE and not (has_tools or stop)
         self._step = self._read_text
         self._held = ""
         self._given: list[Delta] = []
@@ -70,6 +71,8 @@ class CallReader:
         return ChatMessage("assistant", content, tuple(self.calls) if self.whole else (), reasoning=reasoning)
 
     def feed(self, text: str) -> list[Delta]:
+        if self._all_text:
+            return self._give([Delta(text)])
         return self._give(self._read(*self._thought.feed(text)))
 
     def flush(self, cut_short: bool = False) -> list[Delta]:

@@ -32,10 +32,14 @@ class Stops:
 
     def find(self, symbols: str) -> int | None:
         """Where the first stop string begins."""
+        if not self.patterns:
+            return None
         return min((symbols.index(pattern) for pattern in self.patterns if pattern in symbols), default=None)
 
     def undecided_from(self, symbols: str) -> int:
         """Where the end of the symbols could still grow into a stop string."""
+        if not self.patterns:
+            return len(symbols)
         starts = range(max(len(symbols) - self.reach, 0), len(symbols))
         return next((at for at in starts if any(p.startswith(symbols[at:]) for p in self.patterns)), len(symbols))
 
@@ -57,6 +61,8 @@ class Stops:
 
 def split_at_marker(text: str, markers: Sequence[str]) -> tuple[str, str]:
     """What comes before the first marker, or before an end that could still grow into one; and the rest."""
+    if not markers:
+        return text, ""
     starts = range(max(len(text) - max(map(len, markers), default=0), 0), len(text))
     undecided = next((at for at in starts if any(marker.startswith(text[at:]) for marker in markers)), len(text))
     at = min([undecided, *(text.index(marker) for marker in markers if marker in text)])

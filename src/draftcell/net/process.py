@@ -1,16 +1,19 @@
 """What every long-running process does first."""
 
 import asyncio
+import gc
 import logging
 import os
 import resource
 import signal
+import sys
 import threading
 import traceback
 from typing import Any, NoReturn
 
 from draftcell.streams import finish_log, never_wait_for
 
+COLLECT_EVERY_S = 300.0
 MOST_FILES = 65_536
 CRASHED = 70  # an exit status
 
@@ -29,6 +32,20 @@ def prepare() -> None:
     wanted = MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, MOST_FILES)
     if soft != resource.RLIM_INFINITY and soft < wanted:
         resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+
+
+def tune_interpreter() -> None:
+    """Call inside the loop, once the process has loaded all that it keeps."""
+    sys.setswitchinterval(0.0005)  # other threads are on the path of every ack, or of a gateway's every request
+    gc.freeze()
+    gc.set_threshold(20_000, 50, 100)
+    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
+
+
+def _collect() -> None:
+    """An epoch's service or a rider's phone is left as a cycle, with its text, which those thresholds keep for days."""
+    gc.collect()
+    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
 def _quotes_no_request(record: logging.LogRecord) -> bool:

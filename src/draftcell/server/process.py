@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import gc
 import secrets
 import signal
-import sys
 from functools import partial
 from typing import NamedTuple
 
@@ -23,6 +21,7 @@ from draftcell.models.absent import NoVerifier
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import files_for_phones
 from draftcell.net.clock import RealClock
+from draftcell.net.process import tune_interpreter
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.net.wheel import Wheel
 from draftcell.ports import Acceptor, Dialled, ErasureFile, Network, Receiver
@@ -53,7 +52,6 @@ from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
 
 CLOCK_SLOT_S = 0.00005
-COLLECT_EVERY_S = 300.0
 DIAL_WITHIN_S = 2.0
 PLACED_WITHIN_S = 3.0
 
@@ -247,19 +245,6 @@ def _record_batch(
         logger.error("%s: cannot write its history, which ends here: %s", fleet.servers[server].name, error.strerror)
         with contextlib.suppress(OSError):
             history.close()
-
-
-def tune_interpreter() -> None:
-    sys.setswitchinterval(0.0005)  # the disk's thread is on every ack's path
-    gc.freeze()
-    gc.set_threshold(20_000, 50, 100)
-    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
-
-
-def _collect() -> None:
-    """Each epoch's service is left as a cycle, with its text, and those thresholds would keep it for days."""
-    gc.collect()
-    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
 async def reload_and_log(name: str, obey: Obey) -> None:

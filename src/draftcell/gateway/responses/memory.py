@@ -29,6 +29,7 @@ from draftcell.protocol.phone import REVOKED, Kept, Mark
 
 KEPT_S = 900.0  # or less, if the cell keeps a reply for less
 ENQUIRE_EVERY_S = 10.0
+ENQUIRY_GAP_S = 0.003  # between phones. A thousand that asked at once held the loop up for a quarter of a second.
 ANSWER_WITHIN_S = 10.0
 NONCE_BYTES = 12
 MOST_BYTES = 64 << 20
@@ -119,7 +120,7 @@ class Memory:
             answers = {phone: kept for phone, kept in answers.items() if kept != NOTHING_KEPT}
             with suppress(ClientError, TimeoutError):
                 async with asyncio.timeout(ANSWER_WITHIN_S):
-                    await _enquire(phones, origins, answers)
+                    await _enquire(phones, origins, answers, ENQUIRY_GAP_S)
             for key in self.entries.keys() & keys:
                 if not self.entries[key].lives(answers):
                     self._forget(key)
@@ -243,22 +244,33 @@ class Conversation:
             self._memory.keep(key, Entry(sealed, time.monotonic(), origins, owned))
 
 
-async def _enquire(phones: set[Client], origins: Iterable[Origin], answers: dict[Client, Kept]) -> None:
+async def _enquire(
+    phones: set[Client], origins: Iterable[Origin], answers: dict[Client, Kept], gap_s: float = 0.0
+) -> None:
     """It raises only once every phone has ended. A rider who is revoked can hear of no erasure, so counts as erased."""
     users = defaultdict[Client, set[bytes]](set)
     for origin in origins:
         users[origin.phone].update(user for user, _ in origin.marks)
 
+    errors: list[ClientError] = []
+
     async def one(phone: Client) -> None:
         try:
             answers[phone] = await phone.forget_erased(users[phone])
-        except DeniedError as error:
-            if str(error) != REVOKED:  # a new token will cure it
-                raise
-            answers[phone] = NOTHING_KEPT
+        except ClientError as error:
+            if isinstance(error, DeniedError) and str(error) == REVOKED:  # a new token will cure any other denial
+                answers[phone] = NOTHING_KEPT
+            else:
+                errors.append(error)
 
-    for error in filter(None, await asyncio.gather(*map(one, phones), return_exceptions=True) if phones else ()):
-        raise error
+    began = time.monotonic()
+    async with asyncio.TaskGroup() as enquiries:
+        for number, phone in enumerate(phones):
+            if (early_s := began + number * gap_s - time.monotonic()) > 0:
+                await asyncio.sleep(early_s)
+            enquiries.create_task(one(phone))
+    if errors:
+        raise errors[0]
 
 
 def _not_held(key: str, field: str) -> ApiError:

@@ -20,6 +20,7 @@ from draftcell.errors import UserError
 from draftcell.models.base import Verifier
 from draftcell.models.load import files_for_phones
 from draftcell.net.gate import listening_socket
+from draftcell.net.process import tune_interpreter
 from draftcell.net.rider_keys import KeysInUse
 from draftcell.net.security import Security
 from draftcell.net.wheel import Wheel
@@ -103,7 +104,7 @@ class Parent:
         await stack.enter_async_context(port_of_admin)
         url = self._fleet.phone_url(config.server)
         logger.info("%s: listening for phones at %s, with %d workers", self._name, url, self.workers.count)
-        process.tune_interpreter()
+        tune_interpreter()
 
     async def until_stopped(self, signals: Signals) -> None:
         """Signals mean what they do to any server. A worker with nothing left stays, since a rider may move to it."""

@@ -20,7 +20,7 @@ from draftcell.disk.folder import DataFolder, FolderPart
 from draftcell.editions.denials import DenyList
 from draftcell.models.base import RequestReader, Verified
 from draftcell.models.load import STAND_IN, load_verifier
-from draftcell.net.process import crash
+from draftcell.net.process import crash, tune_interpreter
 from draftcell.net.security import Security
 from draftcell.net.wheel import Wheel
 from draftcell.ports import Receiver
@@ -136,7 +136,7 @@ class Worker:
         await (runner := web.AppRunner(app, access_log=None, shutdown_timeout=0.5)).setup()
         self._stack.push_async_callback(runner.cleanup)
         asyncio.get_running_loop().add_reader(self._desk, self._take_call, cast("web.Server", runner.server))
-        process.tune_interpreter()
+        tune_interpreter()
 
     def published(self, files: dict[str, File]) -> None:
         self._parent.files = files
