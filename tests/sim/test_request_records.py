@@ -116,12 +116,15 @@ def test_a_reply_that_resumes_after_a_crash_names_the_failover_and_a_later_one_d
         assert (record.waited_ms + record.first_token_ms) / 1000 == pytest.approx(gap_s, abs=APART_S + 0.09)
 
 
-def test_a_primary_that_was_paused_does_not_count_the_time_in_which_its_successor_served():
+@pytest.mark.parametrize("into_write_s", [0, 0.001, 0.002, 0.004])
+def test_a_primary_that_was_paused_does_not_count_the_time_in_which_its_successor_served(into_write_s):
+    """It may wake to the confirmations of a write, and release those acks before it hears of its successor."""
     sim = running({"count": 3, "reply_tokens": 3000})
-    (paused := sim.primary()).process.pause()
-    sim.run_for(12)
-    paused.process.resume()
-    sim.run_for(0.5)
+    outbox = (paused := sim.primary()).node.cells[0].service.scheduler.outbox
+    sim.run_until(outbox.held_from, 2, "acks to wait for their write", step_s=0.0002)
+    sim.run_for(into_write_s)
+    sim.world.after(6, sim.faults.pause(paused))
+    sim.run_for(6.5)
     assert len(records(paused)) >= 3
     assert max(record.longest_wait_ms for record in records(paused)) < 2000
 
