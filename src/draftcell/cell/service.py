@@ -208,7 +208,7 @@ class Service:
     def close(self) -> None:
         self._resources.loop.schedulers.remove(self.scheduler)
         now = self._context.clock.time()
-        self.scheduler.scribe.close(self.scheduler.meter.sure, now)
+        self.scheduler.scribe.close(now)
         placement, handed = self.scheduler.placement, self.pooled and bool(self.handover.asked)
         hosted = placement.ready & ~placement.unadmitted & handed
         for seat, text in placement.texts.items() if self._resources.prefill.needed else ():

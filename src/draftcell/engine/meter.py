@@ -116,12 +116,9 @@ class CellMeter:
         return [(length - position) / (now - at) for length, at, position in began if now - at >= ANSWER_S]
 
     def turns(self, seat: int) -> Turns:
-        return Turns(self._first_at[seat], self.served_at[seat], max(self._earlier_s.item(seat), self._noted_s[seat]))
-
-    @property
-    def sure(self) -> bool:
-        """The cell was this server's during every wait that has been timed."""
-        return not self._doubtful
+        """No wait is given while a successor may have served during it, as after a pause of this server."""
+        longest_s = 0.0 if self._doubtful else max(self._earlier_s.item(seat), self._noted_s[seat])
+        return Turns(self._first_at[seat], self.served_at[seat], longest_s)
 
     def stopped(self, seat: int, now: float) -> None:
         """A wait counts even if it ends with no ack, as when the phone resumes after a stall."""

@@ -194,12 +194,10 @@ class Scribe:
 
     # For the book.
 
-    def close(self, waits_are_sure: bool, now: float) -> None:
-        """The epoch is over. A primary that was paused may have timed waits during which a successor served."""
+    def close(self, now: float) -> None:
+        """The epoch is over."""
         for page in self._pages():
             self._close(page, "deposed", now)
-            if not waits_are_sure:
-                page.record.longest_wait_ms = 0
         self._book.sources.remove(self)
 
     def under_way(self, now: float) -> list[Filed]:
