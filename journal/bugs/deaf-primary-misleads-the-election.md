@@ -1,6 +1,6 @@
 # A cold standby took over from a deaf primary
 
-State: open
+State: no longer shows
 
 Found by: `chaos`, in seed 65000179 of the fleet `hub`
 
@@ -20,7 +20,7 @@ That was probably a wrong guess. A reviewer found that the seed passed without t
 
 ## The test
 
-That seed in `tests/sim/test_small_workers.py` is expected to fail.
+That seed in `tests/sim/test_small_workers.py` passes since [calm servers tick less often](../calm-servers.md). That only shifted the run. The cause was never found, so it may show again in another seed.
 
 ## What the seed shows now
 

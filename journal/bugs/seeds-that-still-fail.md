@@ -14,7 +14,7 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 60005946 `hub` | A wait of 2.14 s | [A return to a home whose verifier is slow](planned-moves-over-budget.md) |
 | 73100042 `notices` | A wait of 2.47 s | It came while a verifier was slow. Not traced further. |
 | 82000005 `sited` | A resume 12.4 s late | A phone of 0.4.0 waited out a doubt, [as it must](replies-wait-in-doubt.md). |
-| 65000179 `hub` | A resume 0.29 s late | [Not traced](deaf-primary-misleads-the-election.md) |
+| 65000179 `hub` | A resume 0.29 s late | [Not traced, and it now passes](deaf-primary-misleads-the-election.md) |
 | 103000058 and 101001146 `models` | Not home in 30 s | In a change of model, the drained home became a standby again only 29 and 30 s after the fault's end. In the second it was still draining, while replies of the old model ran. The first went home 1.2 s after the alarm. |
 | 101000691 `second` | The same | It took 31 s, after a slow spell of its home's verifier. |
 | 60004939 `notices` | The same | One cell stayed away after its worker had hung. Not traced further. |

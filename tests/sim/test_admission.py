@@ -48,7 +48,8 @@ def test_a_cell_that_its_neighbours_failover_has_no_time_for_replaces_no_leaver(
     monkeypatch.setattr(CacheBudget, "most_sessions", lambda *_: 3)
     sim.run_for(18)
     assert events(sim, "ask", 4) and not admitted(sim, 4)
-    assert sim.primary().node.cells[0].meter.limits[Limit.FAILOVER] == len(events(sim, "refuse")) > 0
+    limits = sim.primary().node.cells[0].meter.limits
+    sim.run_until(lambda: limits[Limit.FAILOVER] == len(events(sim, "refuse")) > 0, 0.2, "all to arrive", step_s=0.001)
     assert any("resume late" in each.text for each in sim.primary().node.concerns())
     assert set(sim.conclude().tally.reasons) == {Limit.FAILOVER}
 

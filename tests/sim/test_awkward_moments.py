@@ -14,17 +14,20 @@ from draftcell.lab.sim.world import LateError
 from draftcell.protocol import phone as wire
 
 
-def killed_as_new_standbys_are_listed(after_s):
+def killed_as_new_standbys_are_listed(after_s, store_is_late=False):
     """One standby died while the store was down. Returns the fleet, and how to start that standby."""
     sim = wavering(LONG_REPLIES, servers=4)
     Custody(sim, sound=False)
     sim.store.swap_late = lambda *swap: None
     mend, start = sim.faults.inject("etcd_down"), sim.faults.inject("kill", sim.machines["s1"])
     sim.run_for(3)
+    late = [sim.faults.cut_from_records(sim.machines[name]) for name in ("s2", "s3") if store_is_late]
     mend()
     sim.run_until(lambda: sim.whole() and "s1" not in sim.record(0).names, 3, "new standbys", step_s=0.001)
     sim.run_for(after_s)
     sim.faults.inject("kill")
+    for reach_the_store in late:
+        reach_the_store()
     return sim, start
 
 
@@ -38,7 +41,7 @@ def test_a_primary_that_dies_before_new_standbys_trust_the_store_loses_nothing(a
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="primary-lost-just-after-a-break.md")
 def test_its_riders_resume_though_neither_dead_server_returns():
-    sim, _ = killed_as_new_standbys_are_listed(after_s=0)
+    sim, _ = killed_as_new_standbys_are_listed(after_s=0, store_is_late=True)
     assert flowing(sim, 5) == EVERYONE
 
 

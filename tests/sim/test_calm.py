@@ -2,12 +2,20 @@
 
 from collections import Counter
 
-from simulated import fleet, longest_gap_s, running
+import pytest
+from simulated import Probe, fleet, flowing, longest_gap_s, running
 
 from draftcell.cell.node import Node
 from draftcell.engine.lending import guard
+from draftcell.engine.lending.placement import Placement
+from draftcell.protocol import phone as wire
+from draftcell.replication import silence
+from draftcell.replication.timing import HEARTBEAT_S
+from draftcell.settings import ControlSettings
 
 CACHED = {"max_batch": 4, "fixed_ms": 20, "prefill_token_ms": 0.05}
+GPU = {"max_batch": 64, "fixed_ms": 10, "prefill_token_ms": 0.02}
+IDLE = {"count": 1, "reply_tokens": 2, "think_s": 300}
 
 
 def writes_in_two_seconds(sim):
@@ -17,14 +25,14 @@ def writes_in_two_seconds(sim):
     return Counter({name: log.written for name, log in logs.items()}) - before
 
 
-def test_idle_servers_and_busy_ones_with_caches_tick_half_as_often_until_a_standby_is_late(monkeypatch):
-    ticks, tick = Counter(), Node._tick
-    monkeypatch.setattr(Node, "_tick", lambda node: (ticks.update([node.me.name]), tick(node)))
+def test_calm_servers_tick_at_each_heartbeat_at_most_until_a_standby_is_late(monkeypatch):
+    ticks, tick = Counter(), Node.tick
+    monkeypatch.setattr(Node, "tick", lambda node, *times: (ticks.update([node.me.name]), tick(node, *times)))
     sim = fleet(CACHED, 20, servers=6)
     sim.run_for(8)
     ticks.clear()
     sim.run_for(2)
-    assert len(ticks) == 6 and max(ticks.values()) < 60
+    assert len(ticks) == 6 and max(ticks.values()) < 25
     sim.faults.pause(sim.machines["s1"])
     sim.run_for(0.25)
     ticks.clear()
@@ -32,8 +40,74 @@ def test_idle_servers_and_busy_ones_with_caches_tick_half_as_often_until_a_stand
     assert ticks["s0"] >= 9
 
 
+@pytest.fixture
+def received(monkeypatch):
+    """The messages between servers, by kind."""
+    counts, receive = Counter(), Node._receive
+
+    def counted(node, sender, message):
+        counts[type(message).__name__] += 1
+        receive(node, sender, message)
+
+    monkeypatch.setattr(Node, "_receive", counted)
+    return counts
+
+
+def test_an_idle_cell_confirms_one_heartbeat_in_four_and_hardly_polls(received):
+    sim = fleet(CACHED, IDLE, servers=6, lend=True)
+    sim.run_for(12)
+    received.clear()
+    sim.run_for(8)
+    followers, heartbeats = 3, 80
+    assert received["Write"] + received["Beat"] == pytest.approx(followers * heartbeats, abs=followers)
+    assert received["Confirm"] == pytest.approx(followers * heartbeats / 4, abs=followers)
+    assert received["Warm"] <= 2 * 5
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.05, 0.13, 0.17, 0.29])
+def test_an_idle_cells_silent_primary_is_replaced_as_soon_as_ever(after_s):
+    sim = running(IDLE, for_s=8 + after_s)
+    sim.faults.inject("pause")
+    took_s = sim.run_until(lambda: sim.record(0).epoch > 1, 1, "a claim", step_s=0.005)
+    assert silence.LEAST_S - HEARTBEAT_S < took_s < silence.LEAST_S + HEARTBEAT_S
+
+
+def station_with_no_verifier(riders):
+    bare = [{"server": number, "verifier": {"absent": True}} for number in range(3)]
+    sim = fleet(GPU, riders, servers=6, stations=bare, lend=True)
+    sim.run_for(8)
+    return sim
+
+
+def test_a_station_saves_the_legs_of_all_its_helpers_in_five_writes_a_second():
+    sim = station_with_no_verifier({"count": 12, "join_s": [1, 4], "reply_tokens": 3000})
+    assert sum(helper.sessions > 0 for helper in sim.primary().node.cells[0].service.helpers.up()) > 1
+    assert writes_in_two_seconds(sim)["s0"] <= 12
+    assert len(flowing(sim)) == 12 and longest_gap_s(sim, 8) < 0.26
+
+
+def test_a_first_token_waits_for_no_tick_and_no_poll(received):
+    sim, waits_s = station_with_no_verifier(IDLE), []
+    received.clear()
+    for seed in range(10):
+        probe = Probe(sim, name=f"probe{seed}")
+        sim.run_for(0.23)
+        probe.send(wire.Ask(1, wire.Request("Which platform? " * 100, seed, max_tokens=1)))
+        waits_s.append(sim.run_until(probe.tokens, 1, "its token", step_s=0.002))
+    assert max(waits_s) < 0.15
+    assert received["Prefilled"] == 10
+
+
+def test_a_newcomer_starts_although_the_news_of_her_prefill_is_lost(monkeypatch):
+    monkeypatch.setattr(Placement, "prefilled", lambda *news: None)
+    probe = Probe(sim := station_with_no_verifier(IDLE))
+    probe.send(wire.Ask(1, wire.Request("Which platform? " * 100, seed=1, max_tokens=1)))
+    sim.run_until(probe.tokens, 0.5, "its token", step_s=0.01)
+
+
 def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in():
-    sim = running(servers=4, fixed_ms=20, for_s=7)
+    every_batch = ControlSettings(policy="fifo")  # whose acks all have orders, so that none is gathered
+    sim = running(12, servers=4, fixed_ms=20, for_s=7, control=every_batch)
     sim.store.swap_late = lambda *swap: None
     writes = writes_in_two_seconds(sim)
     assert 0 < writes["s3"] < writes["s1"] / 2

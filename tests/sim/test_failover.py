@@ -9,6 +9,7 @@ from warm import shared
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import phone as wire
 from draftcell.replication import catch_up
+from draftcell.settings import ControlSettings
 
 EVERYONE = set(range(6))
 
@@ -119,7 +120,9 @@ def test_a_second_failure_during_a_catch_up(second):
 
 def test_a_long_catch_up_holds_no_ack(monkeypatch):
     monkeypatch.setattr(catch_up, "CHUNK_SESSIONS", 2)
-    sim = running({"count": 1, "reply_tokens": 3000}, {"count": 7, "reply_tokens": 2}, station_round_trip_ms=30)
+    riders = {"count": 1, "reply_tokens": 3000}, {"count": 7, "reply_tokens": 2}
+    ungathered = ControlSettings(policy="verifier-only")
+    sim = running(*riders, control=ungathered, station_round_trip_ms=30)
     newcomer = sim.members()[2]
     sim.faults.inject("wipe", newcomer)()
     sim.run_until(lambda: newcomer.process.alive, 1, "a restart")

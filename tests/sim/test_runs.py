@@ -1,9 +1,10 @@
-"""A busy process lets its fillers' turns run on through several batches."""
+"""Fillers' turns run on through several batches, while their readers have text in hand."""
 
 import pytest
 from msgspec.structs import replace
 from simulated import events, longest_gap_s, scenario
 
+from draftcell.engine import acks
 from draftcell.engine.prefill.cache import Cache
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
@@ -13,8 +14,8 @@ from draftcell.settings import ControlSettings
 QUICK = VerifierSpec(max_batch=16, fixed_ms=10, prefill_token_ms=0.01, cache_tokens=100_000)
 
 
-def station(call_s=0.0):
-    plan = replace(scenario({"cell": 0, "count": 40, "draft_tokens_s": [2, 5]}), verifier=QUICK)
+def station(call_s=0.0, **riders):
+    plan = replace(scenario({"cell": 0, "count": 40, "draft_tokens_s": [2, 5]} | riders), verifier=QUICK)
     sim = Trial(plan, ControlSettings(), Hardware(call_s=call_s), seed=1)
     sim.run_for(3)
     return sim
@@ -34,14 +35,21 @@ def steps(monkeypatch):
     return tried
 
 
-@pytest.fixture
-def always(monkeypatch):
-    monkeypatch.setattr("draftcell.control.estimates.cpu.STRAINED_FROM", -1e9)
+def test_turns_run_on_and_no_ack_is_gathered_for_over_a_quarter_of_a_second(steps):
+    sim = station()
+    steps.clear()
+    tokens = tokens_in_a_second(sim)
+    assert sum(steps) > tokens / 4 > 375
+    few = station(count=4)  # each of whom is in every batch
+    few.run_for(2)
+    assert 0.15 < longest_gap_s(few, 3) < 0.26
 
 
-def test_a_process_with_time_to_spare_commits_every_token_at_once(steps):
-    assert tokens_in_a_second(station()) > 1500
-    assert not steps
+def test_a_reader_who_has_run_out_of_text_waits_for_no_gathering(monkeypatch):
+    monkeypatch.setattr(acks, "TOKEN_S", 0.0)  # she reads all at once
+    sim = station(count=4, reply_tokens=3000)
+    sim.run_for(2)
+    assert longest_gap_s(sim, 4) < acks.GATHER_S + 0.03
 
 
 def test_a_busy_process_commits_once_for_several_batches(steps):
@@ -52,13 +60,13 @@ def test_a_busy_process_commits_once_for_several_batches(steps):
     assert longest_gap_s(sim, 3) < 1
 
 
-def test_tokens_from_a_run_are_not_counted_as_accepted_drafts(always, steps):
+def test_tokens_from_a_run_are_not_counted_as_accepted_drafts(steps):
     meter = station().primary().node.resources.loop.schedulers[0].meter
     assert sum(steps) > meter.tokens / 2
     assert meter.accepted <= meter.drafted
 
 
-def test_a_hung_verifier_holds_back_no_turn_that_is_between_batches(always):
+def test_a_hung_verifier_holds_back_no_turn_that_is_between_batches():
     sim = station()
     machine = sim.primary()
     scheduler = machine.node.resources.loop.schedulers[0]
@@ -71,7 +79,7 @@ def test_a_hung_verifier_holds_back_no_turn_that_is_between_batches(always):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_a_fault_during_runs_loses_no_token(fault, always, steps):
+def test_a_fault_during_runs_loses_no_token(fault, steps):
     sim = station()
     assert any(steps) and longest_gap_s(sim, 2) < 1
     sim.faults.inject(fault)

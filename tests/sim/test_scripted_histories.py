@@ -20,9 +20,9 @@ SERVERS = ["s0", "s1", "s2", "s3"]
 class History:
     """One rider's reply, and the steps of the model's scripts."""
 
-    def __init__(self, cells=1, servers=4):
+    def __init__(self, cells=1, servers=4, policy="flow"):
         plan = scenario(*(QUIET | {"cell": cell} for cell in range(cells)), servers=servers, retention_s=RETENTION_S)
-        self.sim = WaveringTrial(plan, ControlSettings(), Hardware(), seed=1)
+        self.sim = WaveringTrial(plan, ControlSettings(policy=policy), Hardware(), seed=1)
         self.sim.run_for(4)
         self.text, self.down = [], {}
 
@@ -95,7 +95,10 @@ class History:
         probe.send(wire.Leave())
         self.sim.run_for(0.2)
         probe.link.close()
-        self.text += probe.tokens()
+        for ack in probe.all(wire.Ack):  # after a handover, the reply is sent again from its start
+            known = self.text[ack.position : ack.position + len(ack.tokens)]
+            assert ack.position <= len(self.text) and ack.tokens[: len(known)] == known
+            self.text += ack.tokens[len(known) :]
         return [error.code for error in probe.all(wire.Error)]
 
 
@@ -129,7 +132,7 @@ def test_a_reply_that_expired_and_was_asked_again_in_one_epoch_beats_its_longer_
 
 
 def test_the_tails_of_two_dead_primaries_both_lose():
-    history = History(servers=5)
+    history = History(servers=5, policy="verifier-only")  # which gathers no tokens that could pass for a tail
     history.ask(0.5)
     history.die_with_a_tail()
     history.die_with_a_tail()

@@ -5,13 +5,12 @@ import pytest
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.lab.sim.world import LateError
 
-STILL_LATE = pytest.mark.xfail(strict=True, raises=LateError, reason="deaf-primary-misleads-the-election.md")
 SEEDS = {
     "a quiet cell's long prompt starts beside a busy one": (101000490, "hub"),
     "and with one slot, the busy one keeps its times": (60002026, "hub"),
     "helpers keep their texts through a failover": (82000124, "notices"),
     "newcomers' notices keep no cell from home": (91000157, "notices"),
-    "the warm standby takes over from a deaf primary": pytest.param(65000179, "hub", marks=STILL_LATE),
+    "the warm standby takes over from a deaf primary": (65000179, "hub"),
 }
 
 

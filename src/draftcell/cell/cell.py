@@ -21,7 +21,7 @@ from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role, StoredSession
-from draftcell.protocol.lending import Lent, Offer, Stock
+from draftcell.protocol.lending import Lent, Offer, Prefilled, Stock
 from draftcell.protocol.limits import (
     LINKS_PER_PHONE,
     PRIMARY_PINGS,
@@ -31,12 +31,23 @@ from draftcell.protocol.limits import (
     STATUS_EVERY_S,
 )
 from draftcell.protocol.peer import Condition, Member
-from draftcell.protocol.phone import Alive, Enquire, FromPhone, Kept, Resume, Status, encode, encode_status, sealing_key
+from draftcell.protocol.phone import (
+    Alive,
+    Ask,
+    Enquire,
+    FromPhone,
+    Kept,
+    Resume,
+    Status,
+    encode,
+    encode_status,
+    sealing_key,
+)
 from draftcell.replication.context import Context
 from draftcell.replication.core import Occupant
 from draftcell.replication.primary import Primary
 from draftcell.replication.replica import Replica
-from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S, LATE_S, NEXT_HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings, edition_number
@@ -88,12 +99,15 @@ class Cell:
     def tick(self, now: float, elapsed_s: float) -> None:
         self._syncs.tick(now, self.context.copy.synced, self.context.copy.stalled_s(now))
         self.replica.tick(now, elapsed_s)
+        if self._resources.stalls.bogged:  # its visits to the links show whether the host has become slow
+            self._beat_ends_at = min(self._beat_ends_at, now)
+            self._heartbeat(now)
         if (service := self.service) is not None:
             self.meter.confirmed(service.primary.fresh_at)
             service.tick(now, elapsed_s)
             self._departures.answer(service, now)
             if now >= self._consider_at:
-                self._consider_at = now + HEARTBEAT_S
+                self._consider_at = now + NEXT_HEARTBEAT_S
                 seats = service.scheduler.seats
                 if self.serving and seats.served_s < ABSENT_S:
                     self._relayed.bridge(seats.by_phone, now)
@@ -101,6 +115,8 @@ class Cell:
                 own = replace(self.condition(), resumes_s=self._resume_cost.latest_s * len(self.connections))
                 service.consider_handover(now, own, bool(self._relayed), self._relayed.bridged)
                 self._review_spares(service, now)
+                if service.handover.leaving:  # it is looking for a moment, which a regular beat could keep missing
+                    self._consider_at = now + NEXT_HEARTBEAT_S / 2
         if now >= self._listen_at:
             self._listen_at = now + LATE_S
             self.relay.report_strays(now)
@@ -119,6 +135,9 @@ class Cell:
         if self._riders and service and self.serving:  # after the news of who leads
             self._riders.resume(now)
             self._riders = self._riders if service.scheduler.seats.served_s < PROMISED_WAIT_S else None
+
+    def keep_alive(self, now: float, next_at: float) -> None:
+        self.replica.keep_alive(now, next_at)
         if self.connections and now >= self._beat_at:
             self._heartbeat(now)
 
@@ -133,9 +152,12 @@ class Cell:
 
     def calm(self, now: float) -> bool:
         """Nothing is waiting for the next tick. Padded drafts always are, since each tick grants them the uplink."""
+        if self.context.copy.stalled_s(now) > HEARTBEAT_S / 2:
+            return False
         if (service := self.service) is None:
-            return (election := self.replica.election) is None or election.spare_since is not None
-        pressed = service.helpers.hurried or service.handover.leaving or service.scheduler.deadlines.outgrown
+            return self.replica.calm(now)
+        moving = service.handover.leaving or service.handover.held
+        pressed = moving or service.helpers.hurried or service.scheduler.deadlines.outgrown
         return not (pressed or self.settings.bytes_per_draft_token) and service.primary.calm(now)
 
     @property
@@ -256,7 +278,7 @@ class Cell:
     # From the other servers.
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
-        if type(message) is peer.Write or type(message) is peer.Confirm:  # as most are
+        if type(message) in (peer.Write, peer.Confirm, peer.Beat):  # as most are
             self.replica.receive(sender, message)
             return
         service, now = self.service, self.context.clock.time()
@@ -282,13 +304,18 @@ class Cell:
         elif service is not None and isinstance(message, Offer):
             service.borrower.offered(sender.name, message, now)
         elif service is not None and isinstance(message, Lent):
-            service.borrower.lent(message)
+            if service.borrower.lent(message):
+                self._resources.loop.pulse.dispatch_soon()
             for session in filter(None, map(self.context.copy.table.get, message.spent_s)):
                 self._resources.listener.accounts.followed(session.head.phone, message.spent_s[session.id], now)
         elif service is not None and isinstance(message, peer.Reminder):
             service.engines.reminded(message.engine, sender.name, now)
         elif service is not None and isinstance(message, Stock):
             service.scheduler.placement.stocked(sender.name, message, now)
+            self._resources.loop.pulse.dispatch_at(service.next_dispatch_at(now))
+        elif service is not None and isinstance(message, Prefilled):
+            service.scheduler.placement.prefilled(sender.name, message)
+            self._resources.loop.pulse.dispatch_soon()
         elif service is not None and isinstance(message, peer.Taken):
             self._departures.taken(sender.name, message, service)
         elif service is not None and isinstance(message, peer.Fetched):
@@ -369,6 +396,8 @@ class Cell:
                 self.meter.outage_s[connection.phone] = message.waited_ms / 1000
             if not (self._riders and self._riders.repeats(connection, message, now)):
                 service.session_manager.heard(connection, message, size, now)
+            if isinstance(message, Ask | Resume):
+                self._resources.loop.pulse.dispatch_soon()
             self._resources.loop.wake()
         elif isinstance(message, Alive) and message.lost:
             self.relay.open(connection)
@@ -476,9 +505,9 @@ class Cell:
         """Visit every link twice a second, a part at a time, and speak if it is quiet or its share has changed."""
         if not self._beat and now >= self._beat_ends_at:
             self._beat.extend(self.links())
-            self._beat_ends_at = now + STATUS_EVERY_S / 2
+            self._beat_ends_at = now + STATUS_EVERY_S / 2 - TICK_S / 2
             self._rates.count(self.connections, now)
-        self._beat_at = min(now + HEARTBEAT_S, self._beat_ends_at)
+        self._beat_at = min(now + NEXT_HEARTBEAT_S, self._beat_ends_at)
         # A late process's rounds are long. Phones that missed two would ask for relays, which cost it far more.
         punctual = self._resources.stalls.late_s < HEARTBEAT_S
         visits = math.ceil(len(self._beat) / max((self._beat_ends_at - now) / HEARTBEAT_S, 1))

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
+from math import inf
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -27,11 +29,13 @@ from draftcell.cell.sought import SoughtReplies
 from draftcell.cell.standing import ServerStanding
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.control.estimates.cpu import COPIED
+from draftcell.engine.acks import SMALL_CELL
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.offers import Offers
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.state import Prefill, slots
+from draftcell.engine.pulse import Pulse
 from draftcell.engine.runner import BatchRunner, OnBatch
 from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import surviving
@@ -46,7 +50,7 @@ from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import Engine
 from draftcell.protocol.erasures import Ages, AskAges
 from draftcell.protocol.greeting import VERSION, Greeting
-from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Rank, Strain, Warm
+from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Prefilled, Rank, Stock, Strain, Warm
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
@@ -60,7 +64,7 @@ from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
-CALM_TICK_S = 2 * TICK_S  # on a server that is idle, or busy with nothing but its batches
+ROUTINE = {peer.Write, peer.Beat, peer.Confirm, Borrow, Lent, Warm, Stock, Prefilled}  # any other brings a quick tick
 
 
 class Node:
@@ -114,7 +118,8 @@ class Node:
         lender = self.lender = Lender(prefill, offers, cost, clock, self._send)
         self.erasures.listeners.append(lambda new: lender.texts.erase(owners(new), clock.time()))
         runner = SliceRunner(share, clock) if share else BatchRunner(verifier, prefill, cost, clock, on_batch)
-        loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, cost.cpu, clock)
+        pulse = self._pulse = Pulse(clock, odd=bool(crc32(name.encode()) % 2))
+        loop = BatchLoop(BatchPlanner(verifier, cost, prefill, lender), runner, lender, cost.cpu, clock, pulse)
         parts = cost, loop, prefill, lender, self._listener, (stalls := Stalls(clock)), Shortage(stalls)
         self.resources = Resources(fleet, network, verifier, *parts, model or fleet.model_of(name))
         self.resources.fingerprints, self.resources.workers = self._peers.fingerprints, self._peers.workers
@@ -131,8 +136,8 @@ class Node:
         self.reload(fleet)
         self._found = {number: cell.context.copy.record for number, cell in self.cells.items()}  # on its disk
         self._recalled = not prefill.needed
-        self._ticked_at = self._started_at = clock.time()
-        clock.call_at(self._ticked_at, self._tick)
+        self._measured_at = self._started_at = clock.time()
+        pulse.start(self)
 
     def reload(self, fleet: Fleet) -> None:
         """Take on a changed fleet file. A cell's own settings and the policy apply from its next epoch."""
@@ -189,6 +194,7 @@ class Node:
             logger.info("%s: draining", self.me.name)
         self.resources.draining = True
         self.resources.stopping |= stopping
+        self._pulse.rouse()
 
     @property
     def standing(self) -> ServerStanding:
@@ -339,19 +345,33 @@ class Node:
 
     def _erase(self, new: bytes) -> None:
         names = owners(new)
+        self._pulse.rouse()
         for number, copy in self.copies.items():
             if service := (cell := self.cells.get(number)) and cell.service:
                 service.session_manager.erasing(names, self._clock.time())
             self.copies.erased += len(copy.erase(names)) * bool(service)
         self.logbook.erase(names)  # last, since stopping a reply closes its record
 
-    def _tick(self) -> None:
-        now = self._clock.time()
-        # Time that this process spent paused says nothing about the others.
-        elapsed_s = min(now - self._ticked_at, HEARTBEAT_S)
-        next_at = now + (CALM_TICK_S if self._calm(now) else TICK_S)
-        self._measure(now, next_at)
-        self._clock.call_at(next_at, self._tick)
+    # From the pulse.
+
+    def keep_alive(self, now: float, next_at: float) -> None:
+        for cell in self.cells.values():
+            cell.keep_alive(now, next_at)
+
+    def dispatch(self, now: float) -> None:
+        for cell in self.cells.values():
+            if cell.service is not None:
+                cell.service.dispatch(now)
+        self.lender.texts.tick(now)
+        self.resources.loop.tick(now)
+
+    def next_dispatch_at(self, now: float) -> float:
+        if self.resources.loop.waiting or self.lender.waiting:
+            return now
+        services = (cell.service for cell in self.cells.values() if cell.service is not None)
+        return min((service.next_dispatch_at(now) for service in services), default=inf)
+
+    def tick(self, now: float, elapsed_s: float) -> None:
         self._peers.tick(now, elapsed_s)
         self._erasure_links.tick(now)
         self.records.tick(now)
@@ -384,17 +404,19 @@ class Node:
             if (was := self._found.get(number)) and was.primary.name == self.me.name and cell.dark(was):
                 self.lender.texts.recall(number, () if cell.serving else _running(cell), now)
 
-    def _measure(self, now: float, next_at: float) -> None:
+    def measure(self, now: float, due_at: float) -> bool:
         stalls, cost = self.resources.stalls, self.resources.cost
-        stalls.tick(now, next_at, self.crowded)
+        stalls.expect(due_at)
+        stalls.tick(now, now + HEARTBEAT_S, self.crowded)
         cost.late_s = stalls.late_s
         seats, guests = self.resources.seats(), self.lender.hosted
         cost.cpu.tick(now, self._clock.thread_s(), cost.late_s, self.crowded, seats + guests, stalls.longest_s)
         starved = (shortage := self.resources.shortage).starved
-        shortage.tick(now, now - self._ticked_at, seats, guests)
+        shortage.tick(now, now - self._measured_at, seats, guests)
         if shortage.starved != starved:
             logger.info("%s: %s", self.me.name, "no longer short of CPU" if starved else "short of CPU")
-        self._ticked_at = now
+        self._measured_at = now
+        return stalls.longest_s > TICK_S
 
     def _running_elsewhere(self) -> Iterator[tuple[bytes, Request]]:
         """The replies under way in the cells that this server may have to take over, and would keep seats for."""
@@ -402,10 +424,13 @@ class Node:
             if cell.service is None:
                 yield from ((each.id, each.head.request) for each in _running(cell))
 
-    def _calm(self, now: float) -> bool:
-        resources, loop = self.resources, self.resources.loop
-        idle = loop.runner.idle and not (loop.has_work() or self.lender.hosted)
-        if resources.draining or resources.prefill.recovering() or not (idle or loop.pressed()):
+    def quiet(self) -> bool:
+        return self._share is None and self.resources.seats() + self.lender.hosted <= SMALL_CELL
+
+    def calm(self, now: float) -> bool:
+        resources, runner = self.resources, self.resources.loop.runner
+        overdue = runner.batches > 0 and now > runner.due_at + HEARTBEAT_S
+        if overdue or resources.draining or resources.prefill.recovering() or self.copies.purging:
             return False
         return all(cell.calm(now) for cell in self.cells.values())
 
@@ -444,6 +469,8 @@ class Node:
         resources = self.resources
         if self._stopped or not self._is_me(self.me.name, message.cell):
             return  # it must not say that the server lacks a cell that another worker has
+        if type(message) not in ROUTINE:
+            self._pulse.rouse()
         if isinstance(message, Need):
             lends = resources.prefill.needed or (resources.fleet.lend and not resources.draining)
             if lends and self._may_help(message.cell) and resources.shortage.strain(self._clock.time()) is Strain.NONE:
@@ -457,7 +484,10 @@ class Node:
             stock.starting = resources.starting()
             stock.strain = resources.shortage.strain(self._clock.time())
             self._send(sender.name, stock)
+            self.lender.texts.cells[message.cell].primary = sender.name
             resources.loop.wake()
+            if self.lender.waiting:
+                self._pulse.dispatch_soon()
         elif isinstance(message, AskAges | Ages):
             self._ages.receive(sender, message)
         elif isinstance(message, peer.Carried):
@@ -500,6 +530,7 @@ class Node:
 
     def _peer_lost(self, process: str) -> None:
         if not self._stopped:
+            self._pulse.rouse()
             for cell in self.cells.values():
                 if self._peers.process(name := server_of(process), cell.settings.id) == process:
                     cell.peer_lost(name)

@@ -29,6 +29,8 @@ from draftcell.settings import Fleet
 REDIAL_S = 0.9 * HEARTBEAT_S  # so that each of a primary's calls may dial
 POKE_AFTER_S = 2 * HEARTBEAT_S  # a machine that lost power and is back closes a link only when it is sent something
 HANDSHAKE_TRIPS = 3  # TCP, TLS and WebSocket
+ECHO_EVERY_S = 0.8  # once a link's round trip is known
+QUIET_S = ECHO_EVERY_S + LATE_S  # since an echo, after which any message must bring another
 IDLE_S = 30.0
 STILL_CALLING_S = 10.0  # a server that needs this one, and is refused, calls far more often
 MOST_UNECHOED = 50_000
@@ -224,7 +226,7 @@ class Outbound:
         return GIVE_UP_S + round_trip_s + opening_s
 
     def send(self, data: bytes) -> None:
-        if not self.expecting and self.quiet_s > 2 * LATE_S:
+        if not self.expecting and self.quiet_s > QUIET_S:
             self.expecting, self.quiet_s = True, 0.0
         self._sent_at.append(self._peers.clock.time())
         self.link.send(data)
@@ -266,6 +268,7 @@ class Inbound:
         self._process = ""
         self._echo_at = 0.0
         self._received = 0
+        self._quick_echoes = KEPT_TRIPS  # that are still to come
         self._texts = LinkTexts()
         self._told: dict[str, int] | None = None
 
@@ -282,16 +285,27 @@ class Inbound:
             self._greeted(message)
         if self._sender is None:
             return
-        if not isinstance(message, AboutLending):  # polls find a lost helper, and most links carry nothing else
+        if not isinstance(message, AboutLending | peer.Confirm):  # polls and heartbeats find out if those are lost
             self.poke_at = now + POKE_AFTER_S
+        if isinstance(message, peer.Prepare):  # a planned move is timed by the latest round trips
+            self._quick_echoes = KEPT_TRIPS
         if now >= self._echo_at:
-            # After a stall this answers an old message, which would pass for distance. So a fresh one is echoed too.
-            self._echo_at = now + (HEARTBEAT_S / 10 if now > self._echo_at + LATE_S else LATE_S)
+            self._plan_echo(now)
             news, self._told = None if self._told is peers.settings else peers.settings, peers.settings
             workers = None if news is None else peers.greeting.workers
             self.link.send(peer.encode(Echo(self._received, news, peers.greeting.sender.start, workers)))
         if not isinstance(message, Greeting):
             peers.receive(self._sender, message)
+
+    def _plan_echo(self, now: float) -> None:
+        """After a stall an echo answers an old message, which would pass for distance. So a fresh one is echoed too,
+        and enough quick ones follow to displace that measurement."""
+        if now > self._echo_at + LATE_S:
+            self._echo_at, self._quick_echoes = now + HEARTBEAT_S / 10, KEPT_TRIPS
+        elif self._quick_echoes:
+            self._echo_at, self._quick_echoes = now + LATE_S, self._quick_echoes - 1
+        else:
+            self._echo_at = now + ECHO_EVERY_S
 
     def closed(self, reason: str) -> None:
         if self._peers.inbound.get(self._process) is self:

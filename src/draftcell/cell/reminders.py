@@ -28,6 +28,6 @@ class Reminders:
             silent = now > guest.kept_at + PROMISED_RESUME_S
             if silent and not (resources.lender.engine.outdated and resources.holders(cell)):
                 guest.kept_at = None
-            elif silent or guest.sessions:
+            elif silent or (guest.sessions and not guest.nearby):
                 for name in resources.holders(cell):
                     self._send(name, Reminder(cell, resources.prefill.engine))

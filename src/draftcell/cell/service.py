@@ -49,7 +49,7 @@ from draftcell.protocol.phone import Request
 from draftcell.protocol.workers import ONE, Workers
 from draftcell.replication.context import Context
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, TICK_S
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, HEARTBEAT_S, LATE_S, TICK_S
 from draftcell.rules.moderation import Moderator
 from draftcell.rules.rulebook import Rulebook
 from draftcell.settings import CellSettings, Fleet, ModelSettings
@@ -160,7 +160,7 @@ class Service:
         self._context = context
         self._resources = resources
         self._links = links
-        self._began_at = clock.time()
+        self._began_at = self._dispatched_at = clock.time()
         self._known_layout: Neighbourhood | None = None
         controller = make_controller(
             fleet.control, settings, resources.cost, fleet.tls is not None, lambda: resources.corpus
@@ -172,11 +172,12 @@ class Service:
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
         self.helpers.own_engine = resources.prefill.engine
+        self.helpers.nearby = self._nearby
         placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
         takeover = primary.won[1] if primary.epoch > 1 else ""
         logbook = resources.listener.logbook
         scribe = Scribe(logbook, context.cell, takeover, table.sessions, meter.turns, placement.host_name)
-        outbox = Outbox(primary, clock, self._next_batch_at, scribe)
+        outbox = Outbox(primary, clock, self._next_batch_at, scribe, resources.loop.pulse)
         self.guard = Guard(context.cell, placement, self.helpers, resources.lender.texts.intake, self._surroundings)
         accounts = resources.listener.accounts
         self.scheduler = CellScheduler(primary, seats, outbox, resources.verifier, placement, meter, accounts)
@@ -234,7 +235,7 @@ class Service:
             kept = resources.lender.engine.outdated and self.engines.keeps_own()
             resources.lender.texts.count_on(self._context.cell, kept, now)
             self.scheduler.replan(now)
-            self.guard.tick(now, elapsed_s)
+            self.guard.tick(now, self._since_dispatch_s(now))
             self.scheduler.controller.floor.level = self.guard.level
             self.session_manager.starts.show_progress(self.helpers, now)
             if sentence := self.scheduler.meter.shut():
@@ -249,6 +250,28 @@ class Service:
         while len(self._counts) > 1 and self._counts[1][0] < now - GOODPUT_WINDOW_S:
             self._counts.popleft()
         self._counts.append((now, self.scheduler.meter.tokens))
+
+    def dispatch(self, now: float) -> None:
+        """Between two ticks, move on whatever is waiting: requests, orders to helpers, turns and acks."""
+        if self.session_manager.open and self.primary.serving(now):
+            self.session_manager.dispatch(now)
+            if self.scheduler.controller.planning:
+                self.scheduler.replan(now)
+            self.guard.tick(now, self._since_dispatch_s(now))
+        self.borrower.dispatch(now, self._resources.verifier.max_batch)
+        self.scheduler.dispatch(now)
+
+    def next_dispatch_at(self, now: float) -> float:
+        if self.session_manager.waiting or self.scheduler.controller.planning:
+            return now
+        return min(
+            self.guard.next_at(now), self.helpers.next_at(), self.borrower.next_at(now), self.scheduler.next_at()
+        )
+
+    def _since_dispatch_s(self, now: float) -> float:
+        """Time that this process spent paused says nothing about its helpers."""
+        elapsed_s, self._dispatched_at = now - self._dispatched_at, now
+        return min(elapsed_s, HEARTBEAT_S + TICK_S)
 
     def goodput_tokens_s(self) -> float:
         (first_at, first), now = self._counts[0], self._context.clock.time()
@@ -300,7 +323,7 @@ class Service:
         swamped = self._swamped(now, own, wait_s)
         delays_s = {
             rule.STALLING: stalls.repeated_s,
-            rule.SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * stalls.crawling) * swamped,
+            rule.SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * (stalls.crawling or stalls.bogged)) * swamped,
             "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             rule.SLOW_VERIFIER: max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
@@ -349,8 +372,9 @@ class Service:
         ahead = resources.loop.schedulers[::-1].index(self.scheduler)
         due = resources.shortage.swamped_s > PROMISED_RESUME_S * ahead and not self._siblings()
         round_s = resources.seats() / max(cpu.turns_s, 1)
-        slower = (far_slower(own, each.condition) for each in self.handover.successors.listed)
-        pressed = stalls.crawling and wait_s > LONGEST_WAIT_S and (stalls.lost_s > LONGEST_WAIT_S or any(slower))
+        slower = any(far_slower(own, each.condition) for each in self.handover.successors.listed)
+        pressed = stalls.crawling and wait_s > LONGEST_WAIT_S and (stalls.lost_s > LONGEST_WAIT_S or slower)
+        pressed |= stalls.bogged and slower and wait_s > ABSENT_S  # it might have no second tick in time
         return pressed or (due and not rides_out(stalls.late_s, stalls.lost_s, round_s, cpu.rest_s))
 
     def _siblings(self) -> list[CellSettings]:
@@ -465,5 +489,6 @@ class Service:
         return resources.sessions() - len(self.scheduler.seats) + guests
 
     def _shares_applied(self) -> None:
-        self.session_manager.starts.advance(self._context.clock.time())
+        if self.session_manager.starts.advance(self._context.clock.time()):
+            self._resources.loop.pulse.dispatch_soon()
         self._resources.loop.wake()

@@ -61,6 +61,8 @@ class Controller:
 
     keeps_promise = True  # on the bench too. A baseline runs there as it was published, and waits for its drafts.
     waits_for_groups = False
+    gathers = False  # acks with no order, for as long as their readers have text in hand
+    planning = False  # `plan` has begun a revision, and should be called again soon
 
     def __init__(
         self, settings: ControlSettings, cell: CellSettings, cost: VerifierCost, tls: bool, corpus: Source
@@ -119,10 +121,10 @@ class Controller:
         self.drafts[seat].clear()
         self.guesses.unseat(seat)
 
-    def start(self, seat: int, now: float, remaining: int, waited_s: float) -> Order:
+    def start(self, seat: int, now: float, remaining: int, waited_s: float, outrun: bool = False) -> Order:
         """The seat's session begins or resumes, with no draft in hand. Until `stop`, it wants turns."""
         self.active[seat] = self.waiting[seat] = True
-        self.outrun[seat] = False
+        self.outrun[seat] = outrun
         self.held[seat] = 0
         self.drafts[seat].clear()
         self.remaining[seat] = remaining

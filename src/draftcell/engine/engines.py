@@ -17,7 +17,7 @@ from draftcell.protocol.engines import NOBODY, Engine, readable
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.phone import OTHER_MODEL, OtherModel
 from draftcell.protocol.wording import Wording
-from draftcell.replication.timing import ABSENT_S, HEARTBEAT_S
+from draftcell.replication.timing import ABSENT_S, NEXT_HEARTBEAT_S
 from draftcell.sessions.table import Table
 
 BACKED = 2  # verifiers
@@ -137,7 +137,7 @@ class Engines:
         self._reminded_at = {name: at for name, at in self._reminded_at.items() if now < at + PROMISED_RESUME_S}
         helpers.seek([*sought, *self._reminded_at], now)
         self.known |= self.usual or helpers.heard_all(now)
-        self._review_at = now + HEARTBEAT_S * self.known
+        self._review_at = now + NEXT_HEARTBEAT_S * self.known
         verifiers = [(reach.own, not reach.leaving), *((h.stock.engine, not h.stock.leaving) for h in helpers.up())]
         self.given = ranked([each for each in verifiers if each[0].identity], own, reach.pilot)
         self._keep(needed, Counter(engine.identity for engine, stays in verifiers if stays))

@@ -11,6 +11,7 @@ from draftcell.control.estimates.cpu import CpuCost
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lookahead import MOST_LEAD_S, Lookahead
 from draftcell.engine.planner import Batch, BatchPlanner
+from draftcell.engine.pulse import Pulse
 from draftcell.engine.runner import BatchRunner
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import Verdict, Verified
@@ -21,7 +22,10 @@ from draftcell.replication.timing import TICK_S
 class BatchLoop:
     """Owns the order of the steps on this server's one verifier, for all the cells that it leads."""
 
-    def __init__(self, planner: BatchPlanner, runner: BatchRunner, lender: Lender, cpu: CpuCost, clock: Clock) -> None:
+    def __init__(
+        self, planner: BatchPlanner, runner: BatchRunner, lender: Lender, cpu: CpuCost, clock: Clock, pulse: Pulse
+    ) -> None:
+        self.pulse = pulse
         self.schedulers: list[CellScheduler] = []
         self.runner = runner
         self.absent = False  # this server has no verifier, so it plans no batches
@@ -40,6 +44,11 @@ class BatchLoop:
     def has_work(self) -> bool:
         """Some phone may be waiting for this verifier."""
         return self._lender.has_guests or any(len(scheduler.seats) for scheduler in self.schedulers)
+
+    @property
+    def waiting(self) -> bool:
+        """The verifier is idle beside work that time alone may make worth a batch."""
+        return not self.absent and self.runner.idle and self._planner.may_have_work(self.schedulers)
 
     def paused(self, now: float) -> bool:
         """So that the turns of a cell that moves here find no batch running."""
@@ -90,6 +99,8 @@ class BatchLoop:
         if not due:
             self._borrowing_until = self._clock.time() + LONGEST_WAIT_S  # an offer may now be taken at any moment
             scheduler.save(self._clock.time())
+        elif scheduler.outbox.awaited:
+            self.pulse.dispatch_soon()
 
     def _may_plan_ahead(self) -> bool:
         """A batch can end before the timer that was set for it, and trial batches may have begun since."""
@@ -104,6 +115,8 @@ class BatchLoop:
         batch = self._planner.plan(now, max(self.runner.due_at, now), self.schedulers, bool(self.runner.batches))
         if batch is None and self.runner.idle:
             self.runner.rested_at = now
+            if self.waiting:
+                self.pulse.dispatch_at(now + TICK_S)
         elif batch is not None:
             self.runner.submit(batch.jobs, batch.reserved, partial(self._verified, batch))
             self._lender.offer(self.runner.due_at, self.running())
@@ -119,8 +132,12 @@ class BatchLoop:
         if batch.guests:
             self._lender.settle(batch.guests, iter(for_guests))
         self.wake()
+        if self.waiting:
+            self.pulse.dispatch_soon()
         if not idle:
             self._lookahead.before(self.runner.due_at)  # before the save, in case it is overdue
+        if batch.prefills:
+            self._lender.announce_prefills()
         if batch.guests:
             self._lender.send_answers()
         # A write costs a quarter of a short batch's work. So while that holds the verifier back, they share writes.

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from draftcell.engine.pulse import Pulse
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.logbook.scribe import Scribe
 from draftcell.ports import Clock, Timer
@@ -23,13 +24,19 @@ class Release:
     links: list[PhoneConnection] = field(default_factory=list)
     messages: list[bytes] = field(default_factory=list)  # one for each link
     afterwards: list[Callable[[], object]] = field(default_factory=list)
+    written_at: float = 0.0
 
 
 class Outbox:
     """Owns the pieces for the next write, and the messages and callbacks that are held until it is saved."""
 
-    def __init__(self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float], scribe: Scribe) -> None:
+    def __init__(
+        self, primary: Primary, clock: Clock, next_batch_at: Callable[[], float], scribe: Scribe, pulse: Pulse
+    ) -> None:
         self.scribe = scribe
+        self.pulse = pulse
+        self.awaited = False  # somebody is waiting for the next write. Otherwise it may wait for a regular one.
+        self.written_at = 0.0  # when the write that is being released began
         self._pieces: list[Piece] = []
         self._next = Release()
         self._held: deque[Release] = deque()
@@ -47,6 +54,11 @@ class Outbox:
         self._pieces.append(piece)
 
     def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
+        self.awaited = True
+        self.gather(connection, message)
+
+    def gather(self, connection: PhoneConnection, message: ToPhone) -> None:
+        """Add a message that its phone is in no hurry for."""
         self._next.links.append(connection)
         self._next.messages.append(encode_ack(message) if type(message) is Ack else encode(message))
 
@@ -65,7 +77,8 @@ class Outbox:
         held = [pair for each in (*self._held, self._next) for pair in zip(each.links, each.messages, strict=True)]
         return {link: ack.position for link, data in reversed(held) if isinstance(ack := to_phone.decode(data), Ack)}
 
-    def when_saved(self, callback: Callable[[], object]) -> None:
+    def when_saved(self, callback: Callable[[], object], awaited: bool = True) -> None:
+        self.awaited |= awaited
         self._next.afterwards.append(callback)
 
     def post(self, connection: PhoneConnection, message: ToPhone) -> None:
@@ -83,6 +96,7 @@ class Outbox:
     def flush(self) -> None:
         self.close()
         if self._wants_write():
+            self._next.written_at, self.awaited = self._clock.time(), False
             self._held.append(self._next)
             pieces, self._pieces, self._next = self._pieces, [], Release()
             self._primary.write(pieces, self._release)
@@ -101,6 +115,7 @@ class Outbox:
     def _release(self) -> None:
         """Writes are saved in order."""
         release = self._held.popleft()
+        self.written_at = release.written_at
         for connection, data in zip(release.links, release.messages, strict=True):
             connection.send(data)
         for callback in release.afterwards:

@@ -56,6 +56,11 @@ class BatchPlanner:
         self._look_at, self._most_drafted = 0.0, 0
         self._prefilled_at, self._prefilled_last = 0.0, False  # with one slot
 
+    def may_have_work(self, schedulers: list[CellScheduler]) -> bool:
+        if self._lender.has_guests or any(self._prefill.queue.waiting.values()):
+            return True
+        return any(scheduler.running and scheduler.at_home for scheduler in schedulers)
+
     def plan(self, now: float, starts_at: float, schedulers: list[CellScheduler], queued: bool) -> Batch | None:
         """A batch is `queued` behind a running one only if it fills without that one's sessions."""
         cost, prefill, lender, pace = self._cost, self._prefill, self._lender, self._prefill.pace

@@ -1,4 +1,4 @@
-"""Turns that last for several batches, which spare a process that is short of CPU. See journal/runs.md.
+"""Turns that last for several batches, and so cost the process little. See journal/runs.md.
 
 A filler's turn yields one token, whose ack is gathered anyway. So it may *run on* in a later batch, with no commit,
 write, order or bid in between. Until it ends its tokens are only in its job, and are lost with that like any verdict.
@@ -23,12 +23,10 @@ class Runs:
 
     def keep(self, now: float, steps: list[Step]) -> list[Step]:
         """Keep those that may run on, and return the rest."""
-        if not (run_s := self._controller.cost.cpu.run_s):
-            return steps
-        ended, since, may_run_on = [], max(now - run_s, 0.0), self._controller.may_run_on
+        ended, may_run_on = [], self._controller.may_run_on
         for step in steps:
             (seat, job), verdict = step
-            bare = since < seat.gather_until and len(verdict.tokens) == 1 and not (verdict.finish or verdict.spent_s)
+            bare = now < seat.gather_until and len(verdict.tokens) == 1 and not (verdict.finish or verdict.spent_s)
             if bare and (job.ran or (not job.draft and may_run_on(seat.number))):
                 self.waiting.append(step)
             else:

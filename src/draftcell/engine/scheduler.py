@@ -1,6 +1,8 @@
 """The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
 
 from collections import deque
+from functools import partial
+from math import inf
 
 import numpy as np
 
@@ -61,7 +63,7 @@ class CellScheduler:
         self.scribe = outbox.scribe
         self.turns_due = 0.0  # its claim on a verifier that it shares with another cell
         self.deadlines = Deadlines(self.controller, self._deadlines_bind)
-        self._acks = Acks(outbox, self.controller.uploads)
+        self._acks = Acks(outbox, self.controller, self.deadlines)
         self._runs = Runs(placement.prefill.cache, self.controller)
         self._accounts = accounts
         self._ending: deque[float] = deque()  # for each reply whose last ack is held, when the one before went out
@@ -82,17 +84,21 @@ class CellScheduler:
         self.touch(session)
         order = NO_DRAFT
         if not session.finish:
-            self.running += 1
+            self.running = self._acks.running = self.running + 1
             self.placement.swapped.discard(seat.number)
             self.meter.started(seat.number, now, len(session.tokens))
             remaining = session.head.request.max_tokens - len(session.tokens)
             self.deadlines.started(seat.number, excused_s, seat.staff and not session.tokens)
             self.controller.drafts[seat.number].session = session
-            order = self.controller.start(seat.number, now, remaining, waited_s)
+            seat.read_until = self.meter.readers.due_at[seat.number]
+            runs_away = self.placement.runs_away(seat.number)
+            order = self.controller.start(seat.number, now, remaining, waited_s, runs_away)
         text = self.placement.texts.get(seat.number)
         self.scribe.admitted(seat.number, text.prompt_tokens if text else 0, seat.cached, now)
-        self._post_admission(connection, seat.ticket, session, seat.cached)
-        self._acks.write(seat, order, now, stamp(now))
+        # An admission that brings neither text nor an order shares a later write, such as the first token's.
+        awaited = bool(session.finish or session.tokens or order.draft_max)
+        self._post_admission(connection, seat.ticket, session, seat.cached, awaited)
+        self._acks.write(seat, order, now, stamp(now), awaited)
 
     def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
         """Answer a handed rider's own resume, if starting afresh would cost its place in a batch or a queue."""
@@ -119,9 +125,14 @@ class CellScheduler:
         self.touch(session)
         self._post_admission(connection, ticket, session, cached)
 
-    def _post_admission(self, connection: PhoneConnection, ticket: int, session: Session, cached: int) -> None:
-        room = self.placement.room_of(session.id)
-        self.outbox.post(connection, _admit(ticket, session, cached, room, self.primary.table.erasures))
+    def _post_admission(
+        self, connection: PhoneConnection, ticket: int, session: Session, cached: int, awaited: bool = True
+    ) -> None:
+        admit = _admit(ticket, session, cached, self.placement.room_of(session.id), self.primary.table.erasures)
+        if awaited:
+            self.outbox.post(connection, admit)
+        else:
+            self.outbox.gather(connection, admit)
 
     def show(self, connection: PhoneConnection, resume: Resume, session: Session, now: float) -> None:
         """Send what is saved of a session that can have no turn, and so takes no seat."""
@@ -181,6 +192,7 @@ class CellScheduler:
             controller, number = self.controller, seat.number
             held = controller.drafts[number]
             held.add(draft, seat.session.tokens)
+            seat.gather_until = min(seat.gather_until, now)  # a phone that drafts needs each ack
             controller.drafted(number, now, held.steps, draft, size)
 
     def serving(self, now: float) -> bool:
@@ -244,7 +256,7 @@ class CellScheduler:
 
     def _commit(self, now: float, steps: list[Step], lent_by: int | None) -> None:
         engine = self.placement.prefill.engine if lent_by is None else lent_by
-        outcomes, gained, finished, empty = [], [], [], []
+        outcomes, gained, finished, empty, failed = [], [], [], [], []
         clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
         for (seat, job), verdict in steps:
             session, tokens = seat.session, verdict.tokens
@@ -253,6 +265,8 @@ class CellScheduler:
             if seat.job is not job or session is None:
                 continue  # the session has moved on without this turn
             position = job.position
+            if not tokens and lent_by is None:  # though the earlier batches of a run may have given some
+                failed.append((seat, job))
             if ran := job.ran:
                 position -= ran
                 tokens = [*job.tokens[position:], *tokens]
@@ -279,20 +293,36 @@ class CellScheduler:
                 finished.append((seat, session))
         if outcomes:
             self.deadlines.served(seat.number for seat in gained)
-            saved = self.controller.estimates.links.saved
-            self.outbox.when_saved(lambda: saved(self.meter.acknowledged(now, outcomes)))
-            self._acks.gained(gained, self.controller.verified(now, outcomes), now)
+            legs = lent_by is not None and any(outcome.ran for outcome in outcomes)
+            self._acks.gained(gained, self.controller.verified(now, outcomes), now, legs)
+            self.outbox.when_saved(partial(self._saved, outcomes, now if self.outbox.awaited else None), awaited=False)
         for seat, session in finished:
             self._finish(seat, session, now)
         if empty:
             self._give_back(now, empty)
-            for seat, job in empty if lent_by is None else ():
-                self._reject_if_hopeless(seat, job, now)
+        for seat, job in failed:
+            self._reject_if_hopeless(seat, job, now)
+
+    def _saved(self, outcomes: list[Outcome], awaited_since: float | None) -> None:
+        """A write that nobody was waiting for is timed from its own start."""
+        since = self.outbox.written_at if awaited_since is None else awaited_since
+        self.controller.estimates.links.saved(self.meter.acknowledged(since, outcomes))
 
     def save(self, now: float) -> None:
-        """Start the write that releases the acks, and any orders that do not wait for one."""
+        """Start a write, if it would release an ack or an order that some phone is waiting for."""
         self._write_orders(now)
-        self.outbox.flush()
+        if self.outbox.awaited:
+            self.outbox.flush()
+
+    def dispatch(self, now: float) -> None:
+        if self._write_orders(now):
+            self.outbox.flush()
+        elif self.outbox.awaited:
+            self.outbox.flush_soon(now)
+
+    def next_at(self) -> float:
+        """When a write or a gathered ack is due. Batches at home see to those themselves, but one may be long."""
+        return -inf if self.outbox.awaited else self._acks.next_at()
 
     def tick(self, now: float) -> None:
         self._commit(now, self._runs.overdue(now), None)
@@ -320,7 +350,7 @@ class CellScheduler:
         self.meter.finished(seat.number, now, session.finish, len(session.tokens))
         self.scribe.finished(seat.number)
         self._ending.append(self.meter.served_at[seat.number])
-        self.outbox.when_saved(self._ending.popleft)
+        self.outbox.when_saved(self._ending.popleft, awaited=False)
         self._end_turns(seat, now)
         seat.settle(finished=True)
         self.placement.began.pop(session.id, None)
@@ -338,7 +368,7 @@ class CellScheduler:
     def _end_turns(self, seat: Seat, now: float) -> None:
         self._acks.forget(seat)
         if seat.running:
-            self.running -= 1
+            self.running = self._acks.running = self.running - 1
             self.controller.stop(seat.number, now)
             self.controller.drafts[seat.number].session = None
 

@@ -26,6 +26,7 @@ SHORT_PART = 1 - MARGIN  # of a budget of uncopied text. Copies keep that much o
 COPY_GAIN = 2.5  # times its prefill, that a copy must save, since it is also kept up to date
 LONGEST_RUN_S = 1.0  # for which a helper may go on with a loan, with no word from its primary
 LEG_S = 0.2  # of a run, between two of its answers
+SHORTEST_LEG_S = LEG_S / 4  # a run's first leg is cut or stretched, to end when its cell's other legs do
 LEAST_HOSTING_S = 0.45  # with less, early turns and copies take much of a helper's time
 SHUT_HOSTING_S = LEAST_HOSTING_S / 2  # which is worth it only to a cell that would otherwise admit nobody
 

@@ -16,9 +16,11 @@ from draftcell.pool.risks import Risk
 from draftcell.pool.room import Room, Text, room_of
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
-from draftcell.protocol.limits import STATUS_EVERY_S
+from draftcell.protocol.limits import MAX_REPLY_TOKENS, STATUS_EVERY_S
 
 COPY_ROOM = 1.5  # times its length, that is kept for a copy, since replies grow unevenly and a copy cannot be divided
+AMPLE_ROOM = 4 * MAX_REPLY_TOKENS
+FEW_TEXTS = 4  # that may come or go in any cell, before its plan is out of date
 SPARE_ORDER_S = 0.00025  # the least prefill for which a copy that no promise needs is worth the two servers' CPU
 STRAINED_ORDER_S = 0.001  # the same, if the primary has little to spare
 
@@ -45,11 +47,17 @@ class Plan:
         """The room that the standby's own texts need, for one of `with_standby`."""
         return sum(stock.peak for stock in compress(risk.pool.stocks, self.failover.heirs & ~risk.heirs))
 
+    @property
+    def idle(self) -> bool:
+        """The cell has no sessions, and the caches are so large that old figures would do for its next."""
+        pool = self.failover.pool
+        return not len(pool.host) and bool((pool.room[pool.staying] > AMPLE_ROOM).all())
+
     def holds(self, texts: int) -> bool:
         """Too little has changed for another review to be needed within a second."""
         pool = self.failover.pool
         grown = sum(self.failover.newcomers) + texts * max(pool.cell.tokens_s, 1) * STATUS_EVERY_S
-        return grown <= self.spare_tokens and abs(texts - len(pool.host)) <= texts / 10
+        return grown <= self.spare_tokens and abs(texts - len(pool.host)) <= max(texts / 10, FEW_TEXTS)
 
 
 def make_plan(before: Snapshot) -> Plan:
@@ -99,8 +107,12 @@ def make_plan(before: Snapshot) -> Plan:
     moves += _with_room(pool, room, sooner) if pool.caches else sooner
     plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room, both)
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
-    if not (moves or pressing or pool.leaving.any() or pool.urgent.any()):
-        spare_s = 0.0 if copies.orders else (1 - MARGIN) * LEAST_HOSTING_S
+    # Cells learn of each other's claims only by their polls, so scarce room needs fresh ones.
+    long = max((text.most for text in room.texts), default=0)
+    scarce = any(max(stock.owed, long) > stock.room / 2 for stock in pool.stocks)
+    if not (moves or pressing or scarce or pool.leaving.any() or pool.urgent.any()):
+        needed = any(rank < Rank.SPARE for rank in copies.orders.values())
+        spare_s = 0.0 if needed else (1 - MARGIN) * LEAST_HOSTING_S
         if pool.cell.strained and not pool.host.any():  # only the primary can be lost, so all of that margin counts
             spare_s = (MARGIN * failover.most_s - failover.prefill_s) / (1 + len(pool.cell.others_s))
         dear = pool.cell.strained or pool.lenders.any()  # a review of two standbys costs little

@@ -92,6 +92,7 @@ class Warm(Message):
     sessions: Count = 0  # that the cell counts on it to check
     most_sessions: Count | None = None  # for all cells, beyond which it would prefill too slowly in this one's failover
     kept: bool = False  # it must not stop, since running replies may have too few other verifiers of its engine
+    nearby: bool = False  # any later primary will poll it too, and so needs no reminder
     brief: bool = False  # the cell is about to move, and its next turns must find no long batch running
     hope: Amount = 0  # what it would claim besides, for a text that it has refused
     brings: dict[str, Amount] = {}  # by server: the cache that its loss would take there, for this cell's texts alone
@@ -140,6 +141,12 @@ class Stock(Message):
         return self.leaving_s is not None
 
 
+class Prefilled(Message):
+    """A helper has cached texts that phones are waiting for. If this is lost, the next poll shows the same."""
+
+    texts: dict[bytes, Count]  # the length of each one's reply
+
+
 class Loan(Struct, array_like=True, gc=False):
     excerpt: Excerpt
     draft: list[Count]
@@ -155,6 +162,7 @@ class Borrow(Message):
     foreign: bool = False  # the borrower has another engine, so they are checked even without lending
     run_s: Rate = 0.0  # for which those with no draft may go on in later batches, if these have slots to spare
     eager: bool = False  # some rider is waiting, so the first verdicts of that run are sent at once
+    save_in_s: Rate = 0.0  # until a leg should end, to be in time for one of its primary's regular writes
 
 
 class Lent(Message):
@@ -172,4 +180,4 @@ class Lent(Message):
     going_on: list[Count] = []  # the places among the verdicts of the sequences that the next leg has
 
 
-AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Foresee
+AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Prefilled | Foresee

@@ -366,6 +366,12 @@ class Write(Step):
         return not (self.lines or self.waits or self.cleared or self.early or self.barred)
 
 
+class Beat(Message):
+    """A calm primary's heartbeat between two writes. It changes nothing, and is not answered."""
+
+    epoch: Count
+
+
 class Confirm(Step):
     """Everything up to `seq` is on the standby's disk."""
 
@@ -533,6 +539,7 @@ AboutRelays = FromRelay | ToRelay
 PeerMessage = (
     FromPrimary
     | FromStandby
+    | Beat
     | AboutHandover
     | AboutRelays
     | PreVote

@@ -40,6 +40,11 @@ class StoredCopies(dict[int, SessionLog]):
             self._sweep(retention_s, self.purges_done)
 
     @property
+    def purging(self) -> bool:
+        """An operator is waiting for that."""
+        return self._purges_asked > self.purges_done
+
+    @property
     def unread(self) -> bool:
         """Some file cannot be read yet, so nothing shows whose text it has."""
         return self._disk.unread

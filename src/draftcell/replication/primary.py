@@ -31,10 +31,21 @@ from draftcell.replication.outsiders import Outsiders
 from draftcell.replication.site import Site
 from draftcell.replication.stand_in import StandIn
 from draftcell.replication.streams import Streams
-from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
+from draftcell.replication.timing import (
+    ABSENT_S,
+    ANSWER_S,
+    FRESH_S,
+    GIVE_UP_S,
+    HEARTBEAT_S,
+    LATE_S,
+    NEXT_HEARTBEAT_S,
+    TICK_S,
+)
 from draftcell.sessions import lines, other_texts
 
 MOST_HELD_HEARTBEATS = 100
+OWED_S = 1.5 * HEARTBEAT_S  # by a follower of a calm cell, though the reserve's writes wait for a heartbeat
+CALM_WRITE_S = 3.5 * HEARTBEAT_S  # after a write, from which a heartbeat is another
 
 
 class HeldWrite(NamedTuple):
@@ -80,7 +91,8 @@ class Primary:
         self._began_at = self._ticked_at = now
         self._rank: Rank = record.term, 0  # the last that it gave
         self._retention = record.retention
-        self._wrote_at = self._reviewed_at = -inf
+        self._wrote_at = self._spoke_at = self._reviewed_at = -inf
+        self._calm = False  # at the last tick
         self._relisted_seq = 0
         self._held: deque[HeldWrite] = deque()
         self._listed = dict.fromkeys(record.standbys, now)  # each with when it was listed
@@ -168,12 +180,12 @@ class Primary:
         return reason + (f"; the record store: {membership.trouble}" if membership.trouble else "")
 
     def calm(self, now: float) -> bool:
-        """The epoch is not new, the record is settled, and every follower has just confirmed a write."""
+        """The epoch is not new, the record is settled, and no follower has owed a confirmation for long."""
         in_sync = self.in_sync
         unsettled = in_sync.late or in_sync.joining or self.census.awaited or len(self.membership.binding) > 1
         if unsettled or now < self._began_at + PROMISED_RESUME_S:
             return False
-        return all(each.confirming and now < each.fresh_at + 2 * HEARTBEAT_S for each in in_sync.followers.values())
+        return all(each.confirming and now < each.owes_since + OWED_S for each in in_sync.followers.values())
 
     def held_s(self, now: float) -> float:
         """How long the oldest write has been held, besides the round trip that every write takes."""
@@ -190,7 +202,7 @@ class Primary:
 
     def write(self, pieces: list[Piece], release: Callable[[], object] | None = None) -> None:
         """Save pieces that the table already holds, here and on the standbys, and then call `release`."""
-        now = self._wrote_at = self._context.clock.time()
+        now = self._wrote_at = self._spoke_at = self._context.clock.time()
         record = self._copy.record = self.membership.record
         barred = self._to_bar()
         self._copy.births.written(pieces)
@@ -206,18 +218,31 @@ class Primary:
         if paused := elapsed_s > ANSWER_S:  # or the clock jumped. That time counts for nothing.
             for follower in self.in_sync.followers.values():
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
-        self._streams.pace(self.membership.record.reserve if (calm := self.calm(now)) else None, now)
-        if reviewing := now >= self._reviewed_at + HEARTBEAT_S or not calm:
+        self._calm = self.calm(now)
+        if not self._calm:
+            self._streams.pace(None, now)
+        if reviewing := now >= self._reviewed_at + NEXT_HEARTBEAT_S or not self._calm:
             self._review(now)
         if self.serving(now) and self.occupant.open and not paused:
             self.ageing.served(now)
         else:
             self.ageing.skip(now, elapsed_s)
-        if now - self._wrote_at >= HEARTBEAT_S:
-            self.write([])
         if reviewing:
             self._steer(now)
             self._stand_aside(now)
+
+    def keep_alive(self, now: float, next_at: float) -> None:
+        """Send a heartbeat, if the standbys would otherwise hear nothing for longer than usual.
+
+        It is an empty write, which they confirm. A calm cell needs only a few of those, and just beats in between.
+        """
+        if next_at - self._spoke_at > HEARTBEAT_S + TICK_S / 2:
+            if self._calm and now < self._wrote_at + CALM_WRITE_S:
+                self._spoke_at = now
+                self._streams.beat(now)
+            else:
+                self.write([])
+        self._streams.pace(self.membership.record.reserve if self._calm else None, now)
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now

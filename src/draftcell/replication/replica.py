@@ -16,7 +16,7 @@ from draftcell.replication.context import Context
 from draftcell.replication.election import Election
 from draftcell.replication.primary import Primary, Serve
 from draftcell.replication.standby import Standby
-from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S
+from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, TICK_S
 from draftcell.sessions.waits import standing
 
 Leading = peer.Lead | peer.Write
@@ -99,6 +99,7 @@ class Replica:
             role.tick(now)
             return
         role.silence.tick(elapsed_s)
+        role.silence.ticked_at = now
         if now >= self._ask_marks_at and (primary := self._unheeded_primary(now)):
             self._ask_marks_at = now + AUDIT_S
             self.context.send(primary.name, peer.PreVote(self.context.cell, 0))
@@ -110,6 +111,17 @@ class Replica:
             return
         self.election = self.election or Election(self.context, self._testify, self._won)
         self.election.tick(now)
+
+    def keep_alive(self, now: float, next_tick_at: float) -> None:
+        if isinstance(self.role, Primary):
+            self.role.keep_alive(now, next_tick_at)
+
+    def calm(self, now: float) -> bool:
+        """As a follower, it is not about to suspect its primary."""
+        if self.election is not None:
+            return self.election.spare_since is not None
+        silence = self.context.silence
+        return silence.seconds + now - silence.ticked_at < HEARTBEAT_S + 2 * TICK_S
 
     def read_along(self, now: float) -> None:
         """Another cell is calling the store, so a routine read that is nearly due shares that call."""
@@ -124,7 +136,10 @@ class Replica:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         role = self.role
-        if isinstance(message, peer.FromStandby):
+        if isinstance(message, peer.Beat):
+            if isinstance(role, Standby):
+                role.beaten(sender, message)
+        elif isinstance(message, peer.FromStandby):
             if isinstance(role, Primary):
                 role.receive(sender, message)
         elif isinstance(message, peer.FromPrimary):
@@ -228,4 +243,5 @@ class Replica:
         self.context.log(f"primary in epoch {claim.record.epoch}: {claim.reason}")
         self.election, self._handover_until = None, 0.0
         self.role = Primary(self.context, claim, self._serve, self.deposed)
-        self.role.tick(self.context.clock.time())
+        self.role.tick(now := self.context.clock.time())
+        self.keep_alive(now, now)

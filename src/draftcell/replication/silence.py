@@ -29,6 +29,7 @@ class Silence:
         self.seconds = inf
         self._longest_s = self._followed_s = 0.0
         self._epoch = 0
+        self.ticked_at = inf
 
     @property
     def limit_s(self) -> float:
@@ -39,10 +40,14 @@ class Silence:
         self._followed_s += elapsed_s
         self._longest_s *= exp(-elapsed_s / MEMORY_S)
 
-    def heard(self, epoch: int, streaming: bool = True) -> None:
-        """Only gaps within a stream of writes count. One that no limit would have covered was a fault."""
+    def heard(self, epoch: int, streaming: bool = True, now: float = -inf) -> None:
+        """Only gaps within a stream of writes count. One that no limit would have covered was a fault.
+
+        The next tick will count all the time since the last, so the part that has passed is taken off now.
+        """
+        since_tick_s = min(max(now - self.ticked_at, 0.0), 2 * HEARTBEAT_S)
         if epoch != self._epoch:
             self._epoch, self._followed_s = epoch, 0.0
         elif streaming and self.seconds < FRESH_S:
-            self._longest_s = max(self._longest_s, self.seconds)
-        self.seconds = 0.0
+            self._longest_s = max(self._longest_s, self.seconds + since_tick_s)
+        self.seconds = -since_tick_s

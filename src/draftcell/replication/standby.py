@@ -109,6 +109,10 @@ class Standby:
             self._seq, self.in_step = None, False
             self._decline(sender, message)
 
+    def beaten(self, sender: Member, beat: peer.Beat) -> None:
+        if self.streaming and self.follows(sender, beat.epoch):
+            self.silence.heard(beat.epoch, True, self._context.clock.time())
+
     def _outranked_by(self, theirs: peer.Record) -> bool:
         """While it hears its primary, it leaves a history that it has never met to that one (`Primary.outdone`)."""
         if (ours := self._copy.record) is None:
@@ -151,7 +155,7 @@ class Standby:
         if message.record.newer_than(self._copy.record):
             self._copy.record = message.record
         if not message.deaf or self._context.condition().lag_s > LATE_S:  # its own lag explains why it was not heard
-            self.silence.heard(message.epoch, streaming=isinstance(message, peer.Write))
+            self.silence.heard(message.epoch, isinstance(message, peer.Write), self._context.clock.time())
 
     def _take(self, sender: Member, message: peer.Compare | peer.Fill | peer.Write) -> bool:
         """False if something before this message went missing."""

@@ -27,7 +27,7 @@ from draftcell.replication.stand_in import StandIn
 from draftcell.replication.timing import ABSENT_S, AUDIT_S, GIVE_UP_S, HEARTBEAT_S, LATE_S, LIVE_S
 from draftcell.sessions import lines, other_texts, waits
 
-UNHURRIED_S = 0.7 * HEARTBEAT_S  # so that with the wait for a tick, the reserve hears as often as from an idle cell
+UNHURRIED_S = 0.8 * HEARTBEAT_S  # so the reserve hears at each calm tick, as it would from an idle cell
 
 
 class _Primary(PrimaryCore, Protocol):
@@ -85,6 +85,13 @@ class Streams:
                 write = peer.Write(*step, *standing, sent, news, asked, cleared, early, barred)
                 write.cover = self._primary.stand_in.named_to(follower.name)
                 self._send(follower, write, now)
+
+    def beat(self, now: float) -> None:
+        for follower in self._in_sync.followers.values():
+            if follower.unsent is not None:
+                self._send_now(follower, follower.unsent, now)
+            else:
+                self._context.send(follower.name, peer.Beat(self._context.cell, self._primary.epoch))
 
     def pace(self, reserve: Member | None, now: float) -> None:
         """No ack is waiting for that process, so it is sent several writes as one. A slow link could do the same."""

@@ -7,7 +7,8 @@ failover, but never loses a token.
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 
 HEARTBEAT_S = 0.1  # between a primary's writes at most, and between tries of anything that phones are waiting for
-TICK_S = HEARTBEAT_S / 5  # between a server's looks at its timers
+TICK_S = HEARTBEAT_S / 5  # between a server's looks at its timers, unless it is calm
+NEXT_HEARTBEAT_S = HEARTBEAT_S - TICK_S / 2  # a wait that is over by the next calm tick, though this one was late
 LATE_S = 3 * HEARTBEAT_S  # after this, a server goes on without another if it safely can
 ANSWER_S = 5 * HEARTBEAT_S  # a question is answered within this, and its answer holds for as long
 STOPPED_S = 2 * LATE_S  # a primary that has heard no follower for this long calls one more

@@ -11,6 +11,7 @@ import psutil
 from draftcell.server.hub.plan import usable_cores
 
 EVERY_S = 0.25
+CALM_EVERY_S, CALM_PART = 1.0, 0.25  # while they take little
 READINGS = 2  # the kernel counts another process's CPU in hundredths of a second
 OWN = 0  # as a process id, for this thread. A model's threads are the verifier's time, and are not counted.
 
@@ -20,8 +21,9 @@ async def follow_crowding(
 ) -> None:
     """Keep telling the part that they take of all its cores, or of the one that a front or this thread can use."""
     readings: deque[tuple[float, dict[int, float]]] = deque([(time.monotonic(), {})], maxlen=READINGS)
+    part = 1.0
     while True:
-        await asyncio.sleep(EVERY_S)
+        await asyncio.sleep(CALM_EVERY_S if part < CALM_PART else EVERY_S)
         now, cpu_s = time.monotonic(), {OWN: time.thread_time()}
         for pid in (*fronts, *workers()):
             with suppress(psutil.Error):  # it has just ended
@@ -29,4 +31,5 @@ async def follow_crowding(
         then, before_s = readings[0]
         readings.append((now, cpu_s))
         parts = {pid: (each - before_s.get(pid, each)) / (now - then) for pid, each in cpu_s.items()}
-        tell(min(max(sum(parts.values()) / usable_cores(), *(parts.get(pid, 0.0) for pid in (OWN, *fronts))), 1.0))
+        part = min(max(sum(parts.values()) / usable_cores(), *(parts.get(pid, 0.0) for pid in (OWN, *fronts))), 1.0)
+        tell(part)

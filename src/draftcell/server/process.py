@@ -256,7 +256,7 @@ async def reload_and_log(name: str, obey: Obey) -> None:
 
 async def until_stopped(name: str, node: Draining, orders: Obey, signals: Signals) -> None:
     """SIGHUP reloads the fleet file. SIGTERM drains and then stops. SIGINT, or a second SIGTERM, stops at once."""
-    loop, stop = asyncio.get_running_loop(), asyncio.Event()
+    loop, stop, signalled = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
     stopping: Stopping | None = None
     watches: list[asyncio.Task[None]] = []
 
@@ -273,6 +273,7 @@ async def until_stopped(name: str, node: Draining, orders: Obey, signals: Signal
                 watches.append(loop.create_task(reload_and_log(name, orders)))
             else:
                 drain() if number == signal.SIGTERM else stop.set()
+                signalled.set()
 
     watches.append(loop.create_task(obey()))
     while not stop.is_set():
@@ -280,7 +281,9 @@ async def until_stopped(name: str, node: Draining, orders: Obey, signals: Signal
             if node.drained() or stopping.overdue(loop.time()):
                 break
             ask_for_time()
-        await asyncio.sleep(0.05)
+            await asyncio.sleep(0.05)
+        else:
+            await signalled.wait()
     for watch in watches:
         watch.cancel()
     logger.info("%s: stopped", name)

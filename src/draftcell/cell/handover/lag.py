@@ -65,9 +65,10 @@ class Stalls(Delays):
         self.woke_at = -inf  # from a pause, a long task or a jump of the clock, after which everything looks overdue
         self.late_s = 0.0  # by which its ticks usually run late
         self.crawling = False  # its last two were so late that a turn's steps would leave no time for a move
+        self.bogged = False  # its last was very late, and all because of its own work
         self._turns_s = deque([0.0], maxlen=BATCH_TURNS)  # by which the latest were
         self._clock = clock
-        self._due_at, self._cpu_s = inf, 0.0
+        self._due_at, self._ticked_at, self._cpu_s = inf, -inf, 0.0
 
     @property
     def lost_s(self) -> float:
@@ -89,12 +90,18 @@ class Stalls(Delays):
         self.note(now, max(now - self._due_at - (cpu_s - self._cpu_s) - TIMER_S, 0.0) * (1 - crowded))
         late_s = min(max(now - self._due_at - TIMER_S, 0.0), LATE_S)
         repeated_s = min(late_s, self._turns_s[-1])  # so that one pause counts for nothing
-        self.late_s += (repeated_s - self.late_s) * (next_at - now + repeated_s) / LATE_MEMORY_S
+        since_s = min(max(self._due_at - self._ticked_at, 0.0), HEARTBEAT_S)
+        self.late_s += (repeated_s - self.late_s) * (since_s + repeated_s) / LATE_MEMORY_S
         self.crawling = repeated_s > HEARTBEAT_S and now - self._due_at + self._turns_s[-1] > 2 * LATE_S
-        self._due_at, self._cpu_s = next_at, cpu_s
+        self.bogged = late_s == LATE_S and cpu_s - self._cpu_s > now - self._due_at
+        self._due_at, self._ticked_at, self._cpu_s = next_at, now, cpu_s
         self._turns_s.append(late_s)
         if late_s == LATE_S:
             self.woke_at = now
+
+    def expect(self, tick_at: float) -> None:
+        """The next tick was set for another time than the last one said."""
+        self._due_at = tick_at
 
     def lately_s(self, now: float) -> float:
         """With one that no tick has seen yet, since a process that wakes may read its links first."""

@@ -22,6 +22,7 @@ TREE_GROWTH = 0.1  # the same for a whole tree, whose further steps earn less an
 TURN_FADE = 0.99
 PLANNED_TURNS = 5  # how many turns a plan counts for, beside those that were measured
 READER_AHEAD_S = 0.6  # before she would run out of text, at which a rider's turn is due
+TIMED_WITHIN_S = 0.25  # by a phone that drafts faster than the verifier gives turns
 TIE_BREAK = 0.01  # so that phones with no profit take turns
 
 
@@ -41,6 +42,7 @@ class Bidder:
     filler: bool = False  # it takes the slots that are left over, as often as it can
     overdue_s: float = 0.0  # summed over the orders since its last draft
     _read_until: float = 0.0  # when its reader would run out of text, less `READER_AHEAD_S`
+    _started_at: float = 0.0  # its reply
     _drafted: bool = False  # since its order, even if the batch had no room to check that
     _remaining: int = 0
     _earned: float = 0.0  # this and the next two are fading sums over its turns with trees
@@ -51,7 +53,7 @@ class Bidder:
 
     def started(self, now: float) -> None:
         self._paid_until = max(self._paid_until, now - DEEP_DEBT_S / 2)  # time between replies is not owed
-        self._read_until = now  # she reads from her first token
+        self._read_until = self._started_at = now  # she reads from her first token
         self._batch = self._market.batches
 
     def served(self, now: float, batch: float, checked: int, gained: int, guessed: int) -> None:
@@ -91,6 +93,8 @@ class Bidder:
     def give_order(self, now: float, held: int, remaining: int, may_draft: bool) -> Order:
         plan = self.plan
         order = plan.filler_order if self.filler else plan.order
+        if self.filler and not (plan.timed or plan.probe) and now > self._started_at + TIMED_WITHIN_S:
+            order = NO_DRAFT  # it has not once kept up with the verifier, and is tried again in its next reply
         in_debt = plan.slow and self._paid_until < now - DEEP_DEBT_S
         # Where debts cannot be paid without drafts, an untimed phone is timed while it queues, or it never would be.
         if not may_draft or (in_debt and not (plan.probe and self._market.floor.starved)):

@@ -16,6 +16,7 @@ LEAST_TOP_UP = 0.12  # the tokens that a further message must be expected to ear
 LEAST_GAP_S = 0.012  # between a phone's messages
 # Where slots are cheaper, a phone that is too slow to be timed between its turns is too slow to draft.
 PROBE_ABOVE_PRICE = 0.3
+OUTRUN_MARGIN = 1.5
 
 _order = lru_cache(maxsize=8192)(Order)
 
@@ -32,6 +33,7 @@ class Plan(Struct, gc=False):
     arrives_s: float = 0.0  # from the ack until the planned length is in hand
     slow: bool = False  # a stale upload would hold up the next
     probe: bool = False  # its draft is waited for, so that it can be timed
+    timed: bool = False  # its drafter's pace is known
     tokens: float = 1.0  # from a turn
 
 
@@ -65,15 +67,17 @@ def make_plans(
     slow = probe | timed & (~tops_up | (upload_s(length) > length * pace_s + away_s))
 
     # A filler's draft is of use only if it outruns the verifier, and then only from where it catches up.
-    outruns = tops_up & (token_s < market.turn_s) & (useful > 1)
+    # Where nobody is passed over, it is of no other use. Acks with no order are gathered, so a near thing does not pay.
+    spare = market.slot_price < PROBE_ABOVE_PRICE and not uplink.padded
+    outruns = tops_up & (token_s * (OUTRUN_MARGIN if spare else 1) < market.turn_s) & (useful > 1)
     caught_up = np.minimum(1 + _whole(crowd.round_trip_s / beat_s), useful)
     racing = np.stack([caught_up, step, useful, _whole(useful + ahead)])
-    filler_orders = np.where(outruns, racing, orders * (~timed | ~slow & (step_s < beat_s)))
+    filler_orders = np.where(outruns, racing, orders * (~timed | ~slow & (step_s < beat_s) & (not spare)))
     if market.prefers_runs:
         filler_orders *= ~timed
 
     arrives_s = crowd.round_trip_s + np.maximum(length * pace_s + piece_s, piece * pace_s + piece_s * length / piece)
-    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow, probe
+    columns = length, useful, choice.profit, crowd.agreement, pace_s, token_s, arrives_s, slow, probe, timed
     both = map(_order, *orders.tolist()), map(_order, *filler_orders.tolist())
     return list(map(Plan, *both, *(column.tolist() for column in (*columns, choice.tokens))))
 

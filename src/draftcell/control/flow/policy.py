@@ -36,6 +36,8 @@ FREE_SLOT = 0.05  # at a lower price, every phone that waits may as well have it
 class Flow(Controller):
     """Owns the market, the auction and a bidder for each seat."""
 
+    gathers = True
+
     def _set_up(self) -> None:
         self.market = Market(self.cost, self.floor, self.uplink.padded)
         self._auction = Auction()
@@ -95,7 +97,8 @@ class Flow(Controller):
 
     def may_run_on(self, seat: int) -> bool:
         cheap = self.bidders[seat].filler or self.market.slot_price < 1 + self.market.message_price
-        return cheap and not self._held[seat] and seat not in self.guesses.checking
+        may_guess = self.guesses.corpus() is not None and not self.cost.cpu.strain  # which a run would forgo
+        return cheap and not (may_guess or self._held[seat]) and seat not in self.guesses.checking
 
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
@@ -176,7 +179,7 @@ class Flow(Controller):
         if resumed:
             self._auction.win_from(seat, self.served_at[seat])
         self.bidders[seat].started(now)
-        return self._order(seat, now, 0, int(self.remaining[seat]))
+        return self._order(seat, now, 0, int(self.remaining[seat]), self._outrun[seat])
 
     def _next_order(self, now: float, outcome: Outcome) -> Order:
         bidder = self.bidders[seat := outcome.seat]
@@ -204,19 +207,27 @@ class Flow(Controller):
 
     def plan(self, now: float) -> None:
         self._ticked_at = now
-        news, self._news = self._news, False
-        if news and not self.uplink.padded and np.count_nonzero(self.seated) <= FEW_SEATS:
-            self._planned_at, self._planning = now, self._plan_steps(now)
-            list(self._planning)
-        every_s = STEADY_PLAN_EVERY_S if self._steady or self.market.hurried else PLAN_EVERY_S
-        if self._steady and self._still():
-            every_s = STILL_PLAN_EVERY_S
-        if next(self._planning, True) and now >= self._planned_at + every_s:
-            self._planned_at, self._planned_beat_s = now, self.market.beat_s
-            self._planning = self._plan_steps(now)
+        if self.planning:
+            self.planning = not next(self._planning, True)
+        if not self.planning:
+            self._begin_plan(now)
         if self._grants.on:
             seats = np.flatnonzero(self.seated)
             self._apply_shares(now, seats, self._grants.grant(now, seats, self.least_share)[seats])
+
+    def _begin_plan(self, now: float) -> None:
+        """If it is time to. While no phone here may draft or bid, a plan only renews the shares."""
+        padded, idle = self.uplink.padded, not np.count_nonzero(self.active & ~self.outrun)
+        news = self._news and not (padded or idle) and np.count_nonzero(self.seated) <= FEW_SEATS
+        every_s = STEADY_PLAN_EVERY_S if self._steady or self.market.hurried else PLAN_EVERY_S
+        if (idle and not padded) or (self._steady and self._still()):
+            every_s = STILL_PLAN_EVERY_S
+        if news or now >= self._planned_at + every_s:
+            self._planned_at, self._planned_beat_s, self._news = now, self.market.beat_s, False
+            self._planning, self.planning = self._plan_steps(now), True
+            if news or (idle and not padded):
+                list(self._planning)
+                self.planning = False
 
     def _still(self) -> bool:
         """No phone has come since the last plan, and the supply of slots is as it was."""

@@ -15,13 +15,12 @@ import numpy as np
 
 from draftcell.control.base import Room
 from draftcell.control.estimates.cost import RESERVE_S
-from draftcell.control.flow.policy import FREE_SLOT
 from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.scheduler import CellScheduler, Turn
 from draftcell.models.base import NO_LIMIT, Verdict
-from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S, ROUND_S, Loss, hosting, runs_on, slack_s, slots
+from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S, ROUND_S, Loss, hosting, slack_s, slots
 from draftcell.protocol.lending import Borrow, Lent, Loan, Need, Offer
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S
 from draftcell.protocol.phone import Finish
@@ -30,6 +29,7 @@ from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.running_hash import EMPTY, hash_of
 
 LACKING = Verdict([], Finish.NOT_YET)
+ARRIVES_EARLY_S = 0.025  # a leg's answer, so that it is in the write that it is timed for
 
 
 def believed(hashes: list[int], engine: int, lent: Lent) -> list[Verdict]:
@@ -73,23 +73,37 @@ class Borrower:
 
     def tick(self, now: float, neighbours: list[str], max_batch: int) -> None:
         """`neighbours` are the servers to ask: none while the cell's own verifier is enough."""
-        for key, out in list(self._out.items()):
-            lender = out.lender
-            if now > out.until or (out.due and not lender.up):
-                self._shunned_until[lender.name] = now + PROMISED_WAIT_S
-                self._settle(self._out.pop(key), slice(None), [], {})
-            elif out.due and (now >= out.overdue_at or not out.runs):  # a slow answer may mean that it is lost
-                lender.poll_at = min(lender.poll_at, max(out.overdue_at, lender.polled_at + HEARTBEAT_S))
         if now >= self._ask_at:
             self._ask_at = now + REFRESH_EVERY_S
             hosts = {helper.name for helper in self._helpers.all.values() if helper.may_host}
             self._asked = [name for name in neighbours if name not in hosts]
             for name in self._asked:
                 self._context.send(name, Need(self._context.cell))
-        if self._scheduler.placement.hosted.any():
+        self.dispatch(now, max_batch)
+
+    def dispatch(self, now: float, max_batch: int) -> None:
+        """Give up the loans that are lost, and lend the hosted turns that are ready."""
+        for key, out in list(self._out.items()):
+            lender = out.lender
+            if now > out.until or (out.due and not lender.up):
+                self._shunned_until[lender.name] = now + PROMISED_WAIT_S
+                self._settle(self._out.pop(key), slice(None), [], {})
+            elif out.due and now >= out.overdue_at:  # a slow answer may mean that it is lost
+                lender.poll_at = min(lender.poll_at, max(out.overdue_at, lender.polled_at + HEARTBEAT_S))
+        if self._has_turns():
             self._send_due(max(max_batch // 2, 1), now)
             if not self._scheduler.deadlines.outgrown:
                 self._send_winners(now)
+
+    def next_at(self, now: float) -> float:
+        """When a turn may be ready to lend, or a loan will be overdue."""
+        return now if self._has_turns() else min((out.overdue_at for out in self._out.values()), default=inf)
+
+    def _has_turns(self) -> bool:
+        scheduler = self._scheduler
+        return scheduler.running > 0 and bool(
+            np.count_nonzero(scheduler.placement.hosted & scheduler.controller.waiting)
+        )
 
     def offered(self, lender: str, offer: Offer, now: float) -> None:
         shunned = now < self._shunned_until.get(lender, 0.0) or offer.within_s > RESERVE_S
@@ -107,9 +121,10 @@ class Borrower:
         room.most_waited_s = slack_s(own, Loss(_patience_s(offer) + TICK_S))
         self._lend(helper, room, now, offer)
 
-    def lent(self, lent: Lent) -> None:
+    def lent(self, lent: Lent) -> bool:
+        """True if some of those turns now wait to be lent again."""
         if (out := self._out.get((lent.serial, lent.leg))) is None:
-            return
+            return False
         if out.lender.up:
             out.lender.stock.price = lent.price
         part = slice(lent.first, lent.first + len(lent.verdicts) if lent.more else None)
@@ -122,6 +137,7 @@ class Borrower:
         self._settle(out, part, verdicts, lent.objections)
         if any(followed):
             self._follow_run(out, going_on, followed, (lent.serial, lent.next_leg))
+        return any(seat.running and seat.job is None for seat, _ in turns)
 
     def _send_due(self, most: int, now: float) -> None:
         """Those that are nearly due go along, so that a helper's sessions fall into step and share their messages."""
@@ -182,7 +198,9 @@ class Borrower:
         borrow.bidding, borrow.foreign = not room.due, helper.engine != placement.prefill.engine
         borrow.eager = any(placement.unserved[seat.number] or not job.position for seat, job in turns)
         hashes, until = [loan.excerpt.whole for loan in loans], now + _patience_s(offer)
-        overdue_at = now + (LEG_S + TICK_S if run_s and not borrow.eager else HEARTBEAT_S)
+        overdue_at = self._leg_overdue_at(now) if run_s and not borrow.eager else now + HEARTBEAT_S
+        if run_s:
+            borrow.save_in_s = (self._loop.pulse.save_after(now) - now - helper.round_trip_s - ARRIVES_EARLY_S) % LEG_S
         self._out[self._serial, 0] = Out(
             helper, turns, hashes, helper.engine, overdue_at, until, offer is None, run_s > 0
         )
@@ -204,13 +222,15 @@ class Borrower:
         hashes = [hash_of(placement.texts[seat.number].tokens) if seat in taken else EMPTY for seat, _ in turns]
         turns = [(seat, taken.get(seat, job)) for seat, job in turns]
         scheduler.controller.outrun[[seat.number for seat in taken]] = True
-        times = now + LEG_S + TICK_S, now + _patience_s(None)
+        times = self._leg_overdue_at(now), now + _patience_s(None)
         self._out[key] = Out(helper, turns, hashes, last.engine, *times, due=True, runs=True)
 
+    def _leg_overdue_at(self, now: float) -> float:
+        """A leg ends for one of the regular writes. The last may have ended a batch before its own."""
+        return self._loop.pulse.save_after(now + HEARTBEAT_S) + TICK_S
+
     def _may_run(self, helper: Helper) -> bool:
-        """Its slots are free, it is quick enough for runs, and no reply must be kept slow."""
-        held_back = helper.outrun or self._scheduler.deadlines.outgrown or self._helpers.leaving
-        return helper.stock.price <= FREE_SLOT and runs_on(helper.stock.speed) and not held_back
+        return helper.may_run and not (self._scheduler.deadlines.outgrown or self._helpers.leaving)
 
     def _settle(self, out: Out, part: slice, verdicts: list[Verdict], objections: dict[bytes, str]) -> None:
         """An empty verdict means that the lender lacks the text, unless it was only late, or objects. One that is left

@@ -8,7 +8,7 @@ from math import ceil, inf
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.engine.lending.helpers import QUICK_POLL_S, Helper, Helpers
+from draftcell.engine.lending.helpers import IDLE_POLL_S, QUICK_POLL_S, Helper, Helpers
 from draftcell.engine.lending.home_line import HomeLine
 from draftcell.engine.lending.intake import Intake
 from draftcell.engine.lending.placement import Placement
@@ -119,12 +119,26 @@ class Guard:
         seats = (placement.seats[each] for each in sessions if each in placement.seats and each in self._unsure)
         return [seat for seat in seats if placement.unadmitted[seat]]
 
+    def next_at(self, now: float) -> float:
+        """When a review is due, unless a tick will be soon enough for that."""
+        if self.outdated:
+            return now
+        unsteady = self._placement.texts and self._latest is not None and not self._helpers.steady
+        return self._reviewed_at + REFRESH_EVERY_S if unsteady else inf
+
+    @property
+    def outdated(self) -> bool:
+        """Texts are waiting for a review, since a helper has come or gone or some have no host."""
+        return bool(self._placement.texts) and (self._helpers.changed or self._placement.homeless)
+
     def tick(self, now: float, elapsed_s: float) -> None:
         placement, helpers = self._placement, self._helpers
         wanted = helpers.changed or helpers.hurried or now < max(self._wanted_at, self._held_at) + PROMISED_WAIT_S
         helpers.steady = self._latest is not None and not wanted and self._latest[1].holds(len(placement.texts))
-        due = now >= self._reviewed_at + (STATUS_EVERY_S if helpers.steady or self._unpooled else REFRESH_EVERY_S)
-        if due or (placement.texts and (helpers.changed or placement.homeless) and helpers.heard_all(now)):
+        every_s = STATUS_EVERY_S if helpers.steady or self._unpooled else REFRESH_EVERY_S
+        helpers.idle = helpers.steady and not placement.texts and self._latest is not None and self._latest[1].idle
+        due = now >= self._reviewed_at + (IDLE_POLL_S if helpers.idle else every_s)
+        if due or (self.outdated and helpers.heard_all(now)):
             self._review(now)
         helpers.tick(now, elapsed_s, placement.texts)
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from draftcell.engine.lending.intake import Intake
 from draftcell.engine.prefill.state import Prefill
@@ -24,9 +25,11 @@ class GuestCell:
     """Its texts, and what its primary last said."""
 
     texts: dict[bytes, CachedText] = field(default_factory=dict)
+    primary: str = ""
     poll: int = 0
     swept: int = 0  # the count of sweeps at that poll
     cold: bool = True
+    nearby: bool = False  # see `Warm`
     sessions: int = 0  # that it counts on this verifier to check
     declined: list[bytes] = field(default_factory=list)  # its newcomers, until it has been told
     kept_at: float | None = None  # when it said that its replies may have too few other verifiers of their engine
@@ -38,6 +41,7 @@ class GuestTexts:
     def __init__(self, prefill: Prefill) -> None:
         self.cells = defaultdict[int, GuestCell](GuestCell)
         self.intake = Intake(prefill, self._hosted)
+        self.prefilled: dict[CachedText, int] = {}  # that phones wait for, with their cells, until those are told
         self._prefill = prefill
         self._queue = prefill.queue
         self._sweeps, self._sweep_at = 0, 0.0
@@ -91,6 +95,7 @@ class GuestTexts:
             for kept in guest.texts.values():
                 kept.live_until = 0.0
         guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, sessions
+        guest.nearby = warm.nearby
         self.count_on(warm.cell, warm.kept, now)
         for session in warm.forget:
             self.forget(warm.cell, session, now)
@@ -114,6 +119,7 @@ class GuestTexts:
             self._decline(cell, text, now)
             return
         if rank <= Rank.NEW and within_s != AT_ONCE:  # it will be checked here
+            text.prefilled = partial(self.prefilled.__setitem__, text, cell)
             if rank == Rank.NEW and now >= text.live_until:  # so that this very answer shows the room as taken
                 self._prefill.budget.peak += self._prefill.budget.at_least(text.entry.tokens + text.longest)
             text.live_until = now + max(within_s, 0) + LIVE_S
@@ -155,6 +161,8 @@ class GuestTexts:
         self._finished.pop((cell, session), None)
         if (text := self.cells[cell].texts.pop(session, None)) is not None:
             self.intake.held.pop(text, None)
+            self.prefilled.pop(text, None)
+            text.prefilled = None
             self._prefill.close(text, now)
 
     def forget_cell(self, cell: int, now: float) -> None:

@@ -11,11 +11,12 @@ from math import inf
 import numpy as np
 
 from draftcell.control.estimates.crowd import one_by_one
+from draftcell.control.flow.policy import FREE_SLOT
 from draftcell.engine.lending.strained import Alternative, Use, use_of
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import ROUND_S, loan_s, turn_s
+from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, turn_s
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Strain, Warm
 from draftcell.protocol.limits import MAX_SEATS
@@ -27,7 +28,9 @@ POOL = 32  # verifiers
 SPENT_S = 900.0  # after a verifier's loss, for which it counts as present for the next one's 2 s
 MISSED = 1 / 8
 CALM_POLLS_S = 16
-QUICK_POLL_S = HEARTBEAT_S / 2  # while a phone waits for the helper's prefill
+QUICK_POLL_S = HEARTBEAT_S / 2  # while many phones wait for prefill, or one for an answer about room
+STEADY_POLL_S = 1.0  # at least, while the cell's plan holds
+IDLE_POLL_S = 4.0  # and it has no sessions. What a poll tells a helper lasts for 5 s.
 NOTHING = -NO_LIMIT
 NO_STOCK = Stock(0, 0, {}, Speed(HEARTBEAT_S), working=False)
 
@@ -112,6 +115,11 @@ class Helper:
         speed, guests = self.stock.speed, self.sessions
         return turn_s(speed, self.stock.sessions + guests) + loan_s(speed, self.round_trip_s, guests, self.round_s)
 
+    @property
+    def may_run(self) -> bool:
+        """Its slots are free, it is quick enough for runs, and no reply of its must be kept slow."""
+        return self.stock.price <= FREE_SLOT and runs_on(self.stock.speed) and not self.outrun
+
     def order(self, seat: int, length: int, rank: Rank, deadline: float) -> None:
         self.orders[seat], self.ordered[seat], self.rank[seat] = (rank, deadline), length, int(rank)
 
@@ -157,12 +165,14 @@ class Helpers:
         self.me = context.me.name
         self.has_verifier = has_verifier  # by the fleet file
         self.own_engine = NOBODY  # of this server's verifier
+        self.nearby: Callable[[], list[str]] = list  # the cell's pool
         self.all: dict[str, Helper] = {}
         self.numbered: dict[int, Helper] = {}
         self.changed = False  # one has come or gone
         self.hurried = False  # many phones wait for prefill, so every queue is watched
         self.leaving = False  # a planned move is about to add to every wait, so hosted turns go at once
-        self.steady = False  # the cell's plan, so they share half as many polls
+        self.steady = False  # the cell's plan, so they are polled less often
+        self.idle = False  # see `Plan`
         self.planned = False  # see `Warm`
         self.batch_s = 0.0  # likewise
         self._all_polled_at = -inf
@@ -206,20 +216,31 @@ class Helpers:
         return sum(now < helper.awaited_until for helper in self._followed.values()) <= MISSED * len(self._followed)
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, CachedText]) -> None:
-        calm_s = max(len(self._followed) * (1 + self.steady) / CALM_POLLS_S, REFRESH_EVERY_S)
+        least_s = IDLE_POLL_S if self.idle else STEADY_POLL_S if self.steady else REFRESH_EVERY_S
+        calm_s = max(len(self._followed) * (1 + self.steady) / CALM_POLLS_S, least_s)
         stale_at = max(now - (QUICK_POLL_S if self.hurried else calm_s), self._all_polled_at - HEARTBEAT_S)
         for helper in self._followed.values():
             if not helper.poll:
                 if helper.orders or now >= helper.poll_at or helper.polled_at <= stale_at:
                     self._poll(helper, texts, now)
             elif helper.up:
-                helper.silent_s += elapsed_s
+                helper.silent_s += min(elapsed_s, now - helper.polled_at)
                 if (late_s := helper.silent_s - self._two_trips_s(helper)) > LATE_S:
                     self.lost(helper.name)
                 elif late_s > HEARTBEAT_S and helper.sessions and now > self._all_polled_at + calm_s:
                     self._all_polled_at = now
             elif now > helper.polled_at + ANSWER_S + self._two_trips_s(helper):
                 self._poll(helper, texts, now)
+
+    def next_at(self) -> float:
+        """When a working helper must next be polled, or be looked at because its answer is late."""
+        soonest = inf
+        for helper in self._followed.values():
+            if helper.up and helper.poll:
+                soonest = min(soonest, helper.polled_at + HEARTBEAT_S + 2 * helper.round_trip_s)
+            elif helper.up:
+                soonest = min(soonest, -inf if helper.orders else helper.poll_at)
+        return soonest
 
     def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> Helper | None:
         if (helper := self._followed.get(name)) is None or stock.poll != helper.poll:
@@ -232,10 +253,8 @@ class Helpers:
         if stock.working:
             helper.worked = None if stock.leaving else (helper.polled_at, stock.speed)
         helper.round_trip_s = self._context.round_trip_s(name)
-        rank = min((rank for _, _, rank in stock.texts.values()), default=Rank.NONE)
-        if rank < Rank.NONE or not helper.up:
-            every_s = QUICK_POLL_S if rank <= Rank.NEW else REFRESH_EVERY_S
-            helper.poll_at = min(helper.poll_at, helper.polled_at + every_s)
+        if not helper.up or any(rank < Rank.NONE for _, _, rank in stock.texts.values()):
+            helper.poll_at = min(helper.poll_at, helper.polled_at + REFRESH_EVERY_S)
         return helper
 
     def lost(self, name: str) -> None:
@@ -259,7 +278,8 @@ class Helpers:
         orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]
         self._polls += 1
         brief = self.leaving and helper.sessions > 0
-        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, brief
+        nearby = helper.name in self.nearby()
+        state = helper.claim, helper.cold, helper.sessions, helper.most_sessions, helper.kept, nearby, brief
         warm = Warm(self._context.cell, self._polls, orders, list(helper.unwanted), *state, helper.hope, helper.brings)
         warm.batch_s = self.batch_s
         warm.planned, warm.budget, warm.copied = self.planned, helper.budget, helper.copied

@@ -24,7 +24,7 @@ from draftcell.pool.copies import LEAVE_WITHIN_S
 from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S
 from draftcell.ports import Clock
 from draftcell.protocol.engines import Engine
-from draftcell.protocol.lending import Borrow, Lent, Rank, Stock, Warm
+from draftcell.protocol.lending import Borrow, Lent, Prefilled, Rank, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
 from draftcell.protocol.phone import Finish
@@ -103,6 +103,21 @@ class Lender:
     def has_guests(self) -> bool:
         return bool(self._due or self._offered or self.runs)
 
+    @property
+    def waiting(self) -> bool:
+        """Newcomers are waiting for room, or neighbours for offers, and neither is brought by a message."""
+        return bool(self.texts.intake.held) or self.offers.wanted
+
+    def announce_prefills(self) -> None:
+        """Tell each cell which of its texts have just been cached, so that it need not keep asking."""
+        by_cell: dict[int, dict[bytes, int]] = {}
+        for text, cell in self.texts.prefilled.items():
+            text.prefilled = None
+            by_cell.setdefault(cell, {})[text.entry.key] = len(text.tokens)
+        self.texts.prefilled.clear()
+        for cell, texts in by_cell.items():
+            self._send(self.texts.cells[cell].primary, Prefilled(cell, texts))
+
     def may_pause(self, now: float) -> bool:
         """A cell is about to move here, and the others want only copies. A verifier that workers share runs on."""
         return now < self._prefill.pace.brief_until and self._cost.share == 1 and not self.hosted
@@ -159,7 +174,8 @@ class Lender:
             group = Guests(server, borrow.cell, borrow.serial, loans, *times)
             if borrow.run_s:
                 group.run_until = now + min(borrow.run_s, LONGEST_RUN_S)
-                group.answer_by = now if borrow.eager else now + LEG_S
+                group.save_at = now + min(borrow.save_in_s, LEG_S)
+                group.answer_by = now if borrow.eager else group.next_save_at(now)
             self._due.append(group)
             self._due = deque(sorted(self._due, key=lambda group: group.wanted_at), MAX_SEATS)
         else:
@@ -265,7 +281,8 @@ class Lender:
         for guest in going_on:
             guest.start = guest.job.position + 1
         leg = Guests(last.server, last.cell, last.serial, [*going_on], last.until, leg=self._legs, in_batch=going_on)
-        leg.run_until, leg.answer_by = last.run_until, now + LEG_S
+        leg.run_until, leg.save_at = last.run_until, last.save_at
+        leg.answer_by = leg.next_save_at(max(now, last.answer_by))
         self.runs.append(leg)
 
     def _take(self, waiting: deque[Guests], slots: int, space: Space) -> list[Guests]:

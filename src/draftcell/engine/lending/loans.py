@@ -8,12 +8,13 @@ See journal/runs-on-helpers.md.
 from array import array
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from math import inf
+from math import ceil, inf
 
 from msgspec.structs import replace
 
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import Job, Verdict
+from draftcell.pool.forecast import LEG_S, SHORTEST_LEG_S
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.sessions.running_hash import hash_at
 from draftcell.sessions.session import TOKEN_TYPE
@@ -59,6 +60,7 @@ class Guests:
     more: bool = False  # the rest of them will be answered later
     run_until: float = -inf  # see `Borrow.run_s`
     answer_by: float = -inf  # the end of this leg
+    save_at: float = 0.0  # legs end a whole number of their lengths after this
     leg: int = 0
     in_batch: list[Guest] = field(default_factory=list)
 
@@ -66,6 +68,10 @@ class Guests:
     def leg_is_full(self) -> bool:
         """One more batch would give some sequence more tokens than a primary accepts in one verdict."""
         return any(guest.job.position - guest.start >= MAX_DRAFT_TOKENS for guest in self.in_batch)
+
+    def next_save_at(self, now: float) -> float:
+        """The end of a leg that begins now. All of a cell's legs then end together, and share one write."""
+        return self.save_at + LEG_S * ceil((now + SHORTEST_LEG_S - self.save_at) / LEG_S)
 
     def take_verdicts(self, verdicts: Iterator[Verdict]) -> None:
         for guest in self.in_batch:

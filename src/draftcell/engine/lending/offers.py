@@ -45,6 +45,10 @@ class Offers:
         self._borrowers: dict[tuple[str, int], Demand] = {}
         self._expected: dict[float, float] = {}  # when each open offer was sent, and until when it is waited for
 
+    @property
+    def wanted(self) -> bool:
+        return bool(self._borrowers)
+
     def needed(self, server: str, cell: int) -> None:
         self._borrowers.setdefault((server, cell), Demand()).until = self._clock.time() + RESERVE_S
 

@@ -26,7 +26,7 @@ from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, hosting, slots, tur
 from draftcell.pool.line import LINE_S
 from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.lending import Backlog, Rank, Stock
+from draftcell.protocol.lending import Backlog, Prefilled, Rank, Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
@@ -433,6 +433,23 @@ class Placement:
         for seat in np.flatnonzero((self.host == helper.number) & ~self.hosted).tolist():
             lacks = len(self.texts[seat].tokens) - helper.warm[seat]
             self.hosted[seat] = lacks <= (stock.top_up if helper.rank[seat] == Rank.NONE else 0)
+
+    def prefilled(self, name: str, news: Prefilled) -> None:
+        """A helper has cached these texts. They are whole unless the replies have grown since it was sent them."""
+        if (helper := self._helpers.all.get(name)) is None or not helper.up:
+            return
+        for session, length in news.texts.items():
+            seat = self.seats.get(session)
+            if seat is None or seat in helper.orders or helper.known.get(seat) != (session, length):
+                continue
+            helper.warm[seat], helper.rank[seat] = length, Rank.NONE
+            if self.host[seat] == helper.number:
+                self.hosted[seat] |= len(self.texts[seat].tokens) - length <= helper.stock.top_up
+
+    def runs_away(self, seat: int) -> bool:
+        """Its helper will go on with it by itself, faster than its phone could draft."""
+        helper = self._helpers.numbered.get(self.host[seat])
+        return helper is not None and helper.may_run
 
     def lacking(self, helper: Helper, seat: int, objects: bool = False) -> bool:
         """The helper could not check a turn. True if that ends a foreign session, since every helper is now barred."""

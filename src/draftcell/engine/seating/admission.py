@@ -75,6 +75,10 @@ class Admission:
             self._refused = {phone: times for phone, times in self._refused.items() if times[1] > now}
             self._oldest_at = min((since for since, _ in self._refused.values()), default=inf)
 
+    @property
+    def crowd_has_come(self) -> bool:
+        return self._arrivals > RUSH // 2
+
     def note_staff(self, phone: str, now: float) -> None:
         self._staff[phone] = now + STAFF_KEPT_S
 

@@ -63,8 +63,9 @@ class Requests:
 
     @property
     def waiting(self) -> bool:
-        """Whether any request is to be tried again."""
-        return bool(self._by_status[PAUSED] or self._by_status[DEFERRED] or self._by_status[HELD])
+        """Whether any request is to be tried again, or is being vetted."""
+        by_status = self._by_status
+        return bool(by_status[PAUSED] or by_status[DEFERRED] or by_status[HELD] or by_status[VETTING])
 
     def withdraw(self, connection: PhoneConnection) -> None:
         if (pending := self._pending.pop(connection, None)) is not None:

@@ -63,6 +63,7 @@ class Seat:
     wording: Wording | None = None
     sent: int = 0  # the position up to which acks have been written for this ticket
     gather_until: float = 0.0  # before this, an ack with no order waits for more tokens
+    read_until: float = 0.0  # when its reader would run out of the text that she has been sent
 
     @property
     def interrupted(self) -> bool:

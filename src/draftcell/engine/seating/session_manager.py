@@ -33,7 +33,7 @@ from draftcell.protocol.phone import (
     Wait,
     encode,
 )
-from draftcell.replication.timing import HEARTBEAT_S, LIVE_S
+from draftcell.replication.timing import LIVE_S, NEXT_HEARTBEAT_S
 from draftcell.rules.rulebook import Rulebook
 
 ERASED = "an operator has erased this phone's sessions"
@@ -157,15 +157,24 @@ class SessionManager:
         self.board.tick(now)
         self.migrations.receipts.tick(now)
         self.migrations.recalls.tick(now)
+        self._end_overdue_fetches(now)
+        self.dispatch(now, review=True)
+
+    def dispatch(self, now: float, review: bool = False) -> None:
+        """Seats are reviewed at each tick, and between a quiet server's ticks if a crowd has come."""
         self._asking.seat_vetted(now)
         if self._requests.waiting:
             self._try_again(now)
         self._refuse_unplaced(now)
         self.starts.advance(now)
-        self._end_overdue_fetches(now)
-        if now >= self._review_at:
-            self._review_at = now + HEARTBEAT_S
+        if now >= self._review_at and (review or self.admission.crowd_has_come):
+            self._review_at = now + NEXT_HEARTBEAT_S
             self._review(now)
+
+    @property
+    def waiting(self) -> bool:
+        """Some request may be able to go on at any moment, with no message to say so."""
+        return self._requests.waiting or self.starts.waiting or bool(self._scheduler.placement.declined)
 
     def _try_again(self, now: float) -> None:
         for step in self._requests.paused():

@@ -15,6 +15,7 @@ from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.seat import STAFF_AHEAD_S, Seat
 from draftcell.pool.line import HELD_S
+from draftcell.pool.snapshot import HOME
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
 from draftcell.protocol.padding import encode_ack
 from draftcell.protocol.phone import NO_DRAFT, Ack, Finish, stamp
@@ -122,14 +123,22 @@ class Starts:
         for seat in self._starts:
             seat.until = self._seats.served_s + SEAT_KEPT_S
 
-    def advance(self, now: float) -> None:
+    @property
+    def waiting(self) -> bool:
+        """Some seat waits for more than a helper's prefill, whose end that helper announces."""
+        placement = self._scheduler.placement
+        return any(placement.host[seat.number] <= HOME or placement.hosted[seat.number] for seat in self._starts)
+
+    def advance(self, now: float) -> bool:
+        """Start those that can. True if any was cached."""
         if not self._starts:
-            return
+            return False
         placement = self._scheduler.placement
         cached = self._starting if (ready := placement.ready_at_home()) is None else ready | placement.hosted
         seats = [self._seats.by_number[number] for number in np.flatnonzero(self._starting & cached).tolist()]
         for seat in sorted(seats, key=lambda seat: self._starts[seat].since - STAFF_AHEAD_S * seat.staff):
             self._start(seat, self._starts[seat], now)
+        return bool(seats)
 
     def show_progress(self, helpers: Helpers, now: float) -> None:
         """So a phone can tell a long prefill from a stuck cell.

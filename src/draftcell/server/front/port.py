@@ -29,7 +29,7 @@ from draftcell.server.front import MODULE, wire
 from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
 from draftcell.settings import Fleet
 
-SILENT_S = 4 * wire.BEAT_S
+SILENT_S = 2.5 * wire.BEAT_S
 GATHER_S = 0.035  # before a timer, unless a batch is about to be planned
 BACK_EARLY_S = 0.0015  # for the front to read what has come in its last nap, and pass it on
 WORTH_A_WORD_S = 0.008  # the front is woken to hear of an absence that is so much longer than it knows

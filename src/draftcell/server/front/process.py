@@ -180,7 +180,7 @@ async def run(down: socket.socket, up: socket.socket) -> None:
     await loop.create_unix_connection(lambda: phones, sock=down)
     while True:
         phones.flush()
-        await asyncio.sleep(wire.BEAT_S)
+        await asyncio.sleep(wire.until_beat_s())
 
 
 def main(run: Callable[..., Coroutine[None, None, None]], files: list[str]) -> None:

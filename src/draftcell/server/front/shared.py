@@ -170,7 +170,7 @@ async def run(down: socket.socket, up: socket.socket, desk: socket.socket) -> No
         front.flush()
         for end in front.ends.values():
             end.flush()
-        await asyncio.sleep(wire.BEAT_S)
+        await asyncio.sleep(wire.until_beat_s())
 
 
 if __name__ == "__main__":

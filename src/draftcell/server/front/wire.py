@@ -1,5 +1,6 @@
 """What a server and its front tell each other: lists of events, each list after its length."""
 
+import time
 from collections.abc import Iterator
 
 import msgspec
@@ -10,7 +11,7 @@ from draftcell.protocol.workers import ONE, Workers
 from draftcell.settings import TlsSettings
 
 LENGTH_BYTES = 4
-BEAT_S = 0.05  # the front says something at least this often
+BEAT_S = 0.1  # the front says something at least this often
 
 # A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with an `Answer`.
 # OPEN carries the phone's address. PAUSE stops the reading of a link, and READ starts it again.
@@ -48,6 +49,11 @@ encode = msgspec.msgpack.Encoder().encode
 def frame(events: list[Up] | list[Down]) -> bytes:
     body = encode(events)
     return len(body).to_bytes(LENGTH_BYTES) + body
+
+
+def until_beat_s() -> float:
+    """Beats keep to the date's tenths of a second, when the server is awake for its heartbeats anyway."""
+    return BEAT_S - (time.time() + BEAT_S / 20) % BEAT_S + BEAT_S / 20
 
 
 class Frames:
