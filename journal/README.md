@@ -184,6 +184,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 
 - [Where the time goes](where-the-time-goes.md)
 - [Two costs of the bench that passed for the product's](bench-not-the-limit.md)
+- [An optimised build of Python](optimised-python.md)
 - [Planning a fleet's verifiers](planning-a-fleet.md)
 - [The stand-ins' exact rules](stand-ins.md)
 - [Where real runs fell short of the simulator](punctual-clock.md)

@@ -68,3 +68,37 @@ The relays need a port for each ordered pair of servers, so one machine can dela
 ## A busy hub's crash was judged by the 2 s
 
 The bench asked the servers who leads just before a fault, and left out any that took over 0.5 s. Asking again would put the fault off by as long as the hub is busy. So it now reads the primary of such a cell from its record ([the bug](bugs/late-waits-after-a-hubs-crash.md)).
+
+## A storm day's bench
+
+In `benchmarks/storm.py 5` the bench took 7.6 of 32 cores: 3.5 in shapers, 3.3 in phones and 0.8 in relays. The goal was a third of that. **It was missed: on a small storm the bench now takes 69%, or 60% on an optimised Python.**
+
+No function stood out in a profile. A shaper woke 270 times a second, and took 260 µs each time, many times what the same code takes in a busy process. So the cost is in waking with cold caches, and what helps is to wake less and to have fewer, busier processes.
+
+| Change | Why it bends no rule |
+| --- | --- |
+| The probe of lateness runs 10 times a second, and not 100 | It samples the same delays. A single stall of under 0.1 s may now be missed. |
+| A shaper does not wake at the end of a lone sender's packet, but when that arrives | The end is replayed at its exact time. A simulated minute of `scarce-uplink` gave the same goodput and waits either way. |
+| Phones' processes are counted by the riders who are there at once: 4 for this storm, and not 16 | |
+| The stand-in drafter hashes a reply only once it is asked to draft | It gives the same tokens. |
+| One relay for each 25 servers, and not 12 | |
+| The runner asks for every server's status only when it will show it, and not each second | |
+
+The test is 45 s of `storm.py 5 1 0.11 1` with no crowd or fault: five stations with a storm day's mean of 4 asks a second each, and five GPUs. The four versions ran in turn, three times, on 14 cores that other work kept busy. Every run had all riders on time.
+Figures are percent of a core. Each row adds to the one above, on the servers of 2d7d05fd.
+
+| | Shapers | Phones | Relay | The bench | Servers' main processes | Their fronts |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 26.9; 25.8; 24.2 | 29.4; 27.3; 26.6 | 15.3; 14.2; 12.0 | 72; 67; 63 | 222; 212; 195 | 14.2; 13.8; 13.4 |
+| The changes above | 18.7; 18.9; 19.5 | 17.8; 17.5; 17.8 | 12.2; 13.8; 13.7 | 49; 50; 51 | 197; 204; 205 | 13.2; 13.5; 13.7 |
+| [Spare links are put off](spare-links.md#riders-who-stay-for-seconds), which is the product's gain | 16.0; 16.9; 17.1 | 15.0; 15.6; 15.6 | 13.5; 14.1; 14.1 | 45; 47; 47 | 199; 208; 212 | 11.1; 11.3; 11.7 |
+| [An optimised Python](optimised-python.md) | 14.6; 14.8; 14.6 | 13.8; 13.7; 13.1 | 12.3; 12.4; 12.1 | 41; 41; 40 | 186; 182; 178 | 10.3; 10.2; 10.3 |
+
+The changes were not timed one by one, and this fleet has one relay either way. The runner's own CPU is in no report.
+
+What is left is flat. An ask brings a shaper 17 messages to pass on, 4.5 messages about shares and 22 timers. These were considered and not built:
+
+- **Several cells in one shaper's process** should gain the most, as fewer processes did for the phones. One process for each cell is a rule of the bench.
+- **Reading sockets only when a timer wakes the shaper,** with the kernel's timestamps to keep the times exact. A message still needs a wake-up of its own to be delivered, so I estimate a quarter at most.
+- **Naps in the phones' processes** would make phones slower than the scenario says.
+- **A shaper in C** would need a second copy of the uplink's rules.

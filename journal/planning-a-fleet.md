@@ -15,3 +15,7 @@ With 0.6.0's admission, `line`'s costs and riders, 37 asks a second and three zo
 The first figure is far below the 77% of `line` itself, whose verifier returns after 25 s and whose riders draft. No answer has yet been checked against a whole fleet, simulated or real.
 
 The answer is a multiple of the zones, which is coarse for a small fleet. A run of a minute can also miss a backlog that grows very slowly, though the first size tried can already do the work in full batches.
+
+## Drafts never seat fewer
+
+At 5 tokens/s on `assistant`'s costs, `plan` once seated 453 riders with no drafts, but only 260 with chains and 304 with trees. At f19ac312 it seats 453, 516 and 557, with the default crowd.
