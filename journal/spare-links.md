@@ -36,11 +36,11 @@ The price is that a phone in its first seconds may have no spare, and pays for a
 
 ## Riders who stay for seconds
 
-On a storm day a rider asks once and is gone in about four seconds. She got 11 acks, and opened 3.05 links, so spares were two thirds of all connections. Calls to them, which I had suspected, were only 0.03 a rider.
+On a storm day a rider asks once and is gone within seconds. In 24 simulated seconds of it she got 11 acks and opened 2.05 links, so spares were half of all connections. She now opens 1.28, start included. Calls to them, which I had suspected, were only 0.03 a rider.
 
 | Option | Verdict |
 | --- | --- |
-| One spare, to the likeliest heir | Not built. The heir is chosen by its room at the takeover, and it would save only a third of the links. |
+| One spare, to the likeliest heir | Not built. The heir is chosen by its room at the takeover, and most of these riders leave before their second spare. |
 | No spare when the reply is nearly over | Not built. The bench's `max_tokens` is the reply's length, and a real app's is not. |
 | Every phone waits 10 s | Not built. A full cell with no spares resumes in up to 3.7 s, as above, and a phone cannot see how full its cell is. |
 | No spares for a refused rider | Not built. A hub's refused crowd would then dial the new primary among its resumes. |
@@ -61,4 +61,4 @@ A phone whose handshake was slow takes no notice. Any other opens its spares whe
 
 So the times to resume are not quite kept. A failover costs these riders up to 0.2 s more, and a change of address a second more at the median. With no older link to call, a phone cannot tell a new address from a slow primary, and dialling that primary at each stall would make it slower. A weak phone's handshake with TLS would add more, and was not measured.
 
-[On real processes](bench-not-the-limit.md#a-storm-days-bench), fronts, shapers and phones each took about a seventh less CPU. I had expected far more, and the servers' main processes gained nothing that three runs could show. That test's replies are so quick that many riders left before their second spare anyway.
+[On real processes](bench-not-the-limit.md#a-storm-days-bench), fronts, shapers and phones each took about a seventh less CPU. I had expected far more, having miscounted the links as three a rider, and the servers' main processes gained nothing that three runs could show. That test's replies are so quick that many riders left before their second spare anyway.

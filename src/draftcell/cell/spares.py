@@ -1,7 +1,7 @@
 """Whether a cell's new phones may put their spare links off.
 
 A spare link costs a phone and a standby as much to open as the link to the primary does. Where riders ask once and
-leave within seconds, spares are two thirds of all connections, and next to none is ever used. Without one, a failover
+leave within seconds, spares are half of all connections, and next to none is ever used. Without one, a failover
 costs the phone a handshake, which is short only in a small crowd (journal/spare-links.md).
 """
 
