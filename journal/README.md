@@ -163,6 +163,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [The live page shows the whole fleet](fleet-page.md)
 - [The first token is timed from the ask](first-token-from-the-ask.md)
 - [A cell counts the riders who are on time](riders-on-time.md)
+- [A record for each request](request-records.md)
 - [Serving on the latest denials](serving-on-the-latest-denials.md)
 
 ## Checking the promises

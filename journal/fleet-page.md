@@ -39,6 +39,7 @@ Here are single runs in Chromium, on a machine with a load of about 40, before t
 
 In the last row nobody that the new tab can ask saw the outage begin, so it says "over". A restarted server could read the time of its last write from its disk, but that would trust a date across a restart, which nothing else does.
 With both changes, the first two rows were run again. The page was 0.03 to 1.1 s behind the phones in the outage, and afterwards gave 42.90 s for 42.95 s, and 41.40 s for 41.41 s.
+A later check read the page at each of its updates, 12 times in each of those two outages: in an open tab, after a reload and in a new tab. It was never more than 0.3 s from the phone, and afterwards gave 16.30 s for 16.35 s, and 17.02 s for 17.03 s.
 A reply counts as waiting until service returns, even if its rider has given up.
 
 Considered and not built: a standby that tracks each session's length every second. That gives each phone its own start, but costs a walk over every copy's sessions while all is well. Now the walk is made only in an outage, and only for an open page.
