@@ -42,19 +42,25 @@ def play(folder, playbook=DEPLOY / "install.yml", options=("--skip-tags", "syste
     return subprocess.run(command, env=os.environ | env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
 
+def write_desk(fleet):
+    """An operator's folder for two servers with TLS, which as yet lacks their own certificates."""
+    local_tls(fleet.folder / "tls")
+    write_secret(fleet.folder / "secret")
+    settings = Fleet(
+        servers=tuple(map(fleet.new_server, "ab")),
+        cells=(CellSettings(id=0, home="a"),),
+        secret_file="secret",
+        tls=TlsSettings(ca="tls/ca.pem", cert="tls/cert.pem", key="tls/key.pem"),
+        records=RecordSettings(sqlite=str(fleet.folder / "records.sqlite")),
+    )
+    save_fleet(fleet.file, settings)
+    return settings
+
+
 def test_one_command_sets_up_every_server_and_later_brings_each_a_new_file(tmp_path):
     with closing(Ports()) as ports, closing(Children(tmp_path / "logs")) as children:
         fleet = RealFleet(tmp_path, children, ports)
-        local_tls(tmp_path / "tls")
-        write_secret(tmp_path / "secret")
-        settings = Fleet(
-            servers=tuple(map(fleet.new_server, "ab")),
-            cells=(CellSettings(id=0, home="a"),),
-            secret_file="secret",
-            tls=TlsSettings(ca="tls/ca.pem", cert="tls/cert.pem", key="tls/key.pem"),
-            records=RecordSettings(sqlite=str(tmp_path / "records.sqlite")),
-        )
-        save_fleet(fleet.file, settings)
+        settings = write_desk(fleet)
         refused = play(tmp_path)
         assert refused.returncode and not (tmp_path / "machines").exists()
         for name in "ab":
@@ -85,16 +91,7 @@ def gateway_command(machine):
 def test_a_station_with_a_gateways_certificate_serves_riders_over_tls(tmp_path):
     with closing(Ports()) as ports, closing(Children(tmp_path / "logs")) as children:
         fleet, port = RealFleet(tmp_path, children, ports), next(ports)
-        write_secret(tmp_path / "secret")
-        local_tls(tmp_path / "tls")
-        settings = Fleet(
-            servers=tuple(map(fleet.new_server, "ab")),
-            cells=(CellSettings(id=0, home="a"),),
-            secret_file="secret",
-            tls=TlsSettings(ca="tls/ca.pem", cert="tls/cert.pem", key="tls/key.pem"),
-            records=RecordSettings(sqlite=str(tmp_path / "records.sqlite")),
-        )
-        save_fleet(fleet.file, settings)
+        write_desk(fleet)
         for name in "ab":
             shutil.copytree(tmp_path / "tls", tmp_path / "hosts" / name / "tls")
         public = local_tls(tmp_path / "hosts/a/gateway")  # under another authority than the fleet's
