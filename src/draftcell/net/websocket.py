@@ -179,6 +179,8 @@ def _report(error: Exception) -> None:
 async def open_directly(host: str, port: int) -> socket.socket:
     """Each of the host's addresses has a head start on the next, so a silent one hides none."""
     attempts = [partial(_open_address, address, port) for address in await addresses(host)]
+    if len(attempts) == 1:  # a race takes several turns of the loop, which are long in a busy process
+        return await attempts[0]()
     connection, _, errors = await staggered_race(attempts, HEAD_START_S)
     if connection is None:
         raise cast("Exception", errors[-1])
