@@ -223,6 +223,7 @@ def test_an_unfinished_later_reply_goes_on_although_its_primary_has_died(outage,
     start = sim.faults.inject("kill")
     if restarts:
         start()
+        sim.run_for(2)  # so that it is up before the store, and no recovery goes on without it
     heal()
     sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor", step_s=0.001)
     earlier = wire.session_id("earlier", LONG)
