@@ -55,7 +55,7 @@ class Pulse:
         now = self._woke_at = self._wake_at = self._beat_at = self._tick_at = clock.time()
         self._origin = now - clock.date() % LEG_S + HEARTBEAT_S * odd
         self._elapsed_s = 0.0  # since the last tick
-        self._dispatch_at, self._dispatched_at = inf, -inf
+        self._dispatch_at, self._dispatched_at = inf, now - TICK_S  # not -inf, which a real timer cannot take
         self._wake_timer: Timer | None = None
         self._dispatch_timer: Timer | None = None
 
