@@ -12,7 +12,7 @@ The gateway was a Python server for the device, with its own phones. An iPhone o
 | One phone for each token, so that the cell checks it | A renewed token would lose the rider's stored responses, which only their phone can unseal |
 | **A phone for each name, and a short link to check each new token** | Kept |
 
-The check has a link of its own, since a forged token may carry the name of a rider who is being served. It costs a handshake, and is trusted for 10 s. At most 64 run at once, so a flood of bad tokens delays sign-ins and does not reach the cell as a flood.
+The check has a phone of its own, since a forged token may carry the name of a rider who is being served. If she is not, that phone becomes hers. A token is then trusted for 10 s. At most 64 run at once, so a flood of bad tokens delays sign-ins and does not reach the cell as a flood.
 
 ## Continuing a response
 
@@ -40,15 +40,48 @@ The phone never quotes such a session, since the cell's blocks may be those of t
 
 ## Measured
 
-The goal was 1,000 streams, and under 50 ms added to a first token at p99. **It was not shown.** All runs of `benchmarks/station_gateway.py` shared a machine whose load was 20 to 60 on 32 cores.
+The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. **The streams hold, and the 50 ms is missed.** A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
 
-| Streams | Result |
+`benchmarks/station_gateway.py` ran on four cores of a virtual machine whose other 28 were busy. The three servers and the callers shared those four. There was no TLS, and the model was the stand-in. A p99 is of 200 or 240 probes each way, so it is their second or third worst.
+
+| 980 streams at 5.3 tokens a second | The gateway's core | Added at p50 | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| Before, in batches of 100 | All | Did not end in 200 s | | |
+| With the first two changes below, but no turnstile | | Did not end in 70 s | | |
+| With the turnstile too | 99% | 69 ms | 369 | 878 |
+| With all but the quicker dial, two runs | 95%, 84% | 61, 46 | 100, 78 | 269, 111 |
+| **With all of them** | 90% | 53 | 79 | **274** |
+| The same on a Python built with PGO and LTO, two runs | 88%, 78% | 47, 39 | 69, 63 | 151, 104 |
+| Half as many streams, in batches of 38 ms | 47% | 49 | 52 | 65 |
+
+No probe was refused and no text was wrong. When one batch of 180 ms gives all 980 a token at once, the gateway adds 130 ms at p50 and 226 at p99, of 80 probes. The first benchmark had such batches, and on these cores the old gateway added 2.5 s and 9.4 s to it.
+
+### Why it timed out
+
+I had suspected a probe that waits for ever. None did. The gateway was out of CPU, at about 190 µs for each token, so a turn of its loop took 10 to 200 ms. A new rider needs some thirty turns: to be accepted, dial, shake hands, have her body read on a thread, fetch her key and ask.
+
+| Change | What it gained |
 | --- | --- |
-| 20, with 8 probes each way | A new rider's first token took 485 ms at the median, and a new phone's 356 ms. Batches take 200 ms, so the token's check may often cost a whole one. |
-| 980 | Two runs did not end within 170 and 200 s, though the second had only 40 probes each way. In the first the gateway used two thirds of a core, and the primary a quarter. |
+| No time limit around each write unless the reader is behind, and a quicker JSON encoder | The time limit was about a sixth of a profile |
+| Events that are ready together share a write, and phones ask for erasures 3 ms apart | Writes were 30%, and each round of asking held the loop for 0.24 s |
+| A turnstile wakes four streams in a turn, and first tokens pass it | The table's second and third rows |
+| No watch on a radio, no bookkeeping for drafts, a short way through the reader for plain text, and a task for each stream | Together, the third and fourth rows. Profiles gave the first three about 12%, 10% and 5%. None was timed alone. |
+| A new rider keeps the link that checked her token, and a host's only address is dialled with no race | One handshake of two, and a few turns. Not timed alone. |
 
-Why those did not end was not found. A probe that waits for ever would be a bug, so try that first, on quiet cores. To save the check's handshake, a new rider's phone could take over its link.
+- The first turnstile bounded streams, and not tokens. Once it was behind, each stream that it woke had fifty tokens, and turns were as long as ever. Sharing a write makes a backlog cheap.
+- The second starved streams, to 0.2 tokens a second, on crowded cores where reading acks alone filled the turns. Now none waits over 0.4 s.
+- One or two streams a turn, with a wait of up to 1 s, added 173 and 174 ms at p99. That is within the spread of the runs, so it was not kept.
+
+### What is left
+
+At the median, a new rider spent 20 ms on her token's check, which a direct phone also pays, 9 on the thread that reads her body, 15 fetching the key that seals her stored response, and 66 waiting for the cell. The key could be fetched beside the ask.
+The tail follows the gateway's load. Two thirds of its time is in the interpreter, spread over some 200 calls a token and three links a rider. Only a link that carries many riders, or a second process, would halve that. Neither was built.
+
+## The playbook
+
+A server gets a gateway if its folder has a certificate for one. Testing that found two faults in the manual's own command. A server's fleet file has only credentials, which the gateway refused, so it now takes such a file beside `--url`. And `--host ::` took no caller with an IPv4 address.
+The test runs the unit's own command line, and has systemd check the unit. It has never run under systemd.
 
 ## Not built
 
-The playbook does not install it. A `GET` with no `stream` finds a response only at the gateway that stored it.
+A `GET` with no `stream` finds a response only at the gateway that stored it.
