@@ -150,3 +150,18 @@ def test_replies_resume_in_time_on_heirs_of_one_core_that_must_each_take_two_ful
     sim.faults.inject("kill", sim.machines["s0"])
     sim.run_for(2)
     sim.conclude()
+
+
+def test_a_hubs_workers_leave_no_more_cold_text_together_than_its_heirs_can_prefill_in_time():
+    """Each of them used to count on all of the heirs' time."""
+    quick = {"max_batch": 128, "fixed_ms": 10, "prefill_token_ms": 0.01}
+    stations = [{"server": 0, "cells": [0, 1, 2, 3], "verifier": quick}]
+    slow = {"max_batch": 32, "fixed_ms": 30, "prefill_token_ms": 0.4, "cache_tokens": 500_000}
+    riders = {"prompt_bytes": 1000, "reply_tokens": 60, "join_s": [0, 2], "draft_tokens_s": 5}
+    scenario = hub([40] * 4, 60, slow, riders, stations=stations, lend=True)
+    sim = Trial(scenario, ControlSettings(), Hardware(cores=4), 3)
+    assert [len(machine.nodes) for machine in sim.machines.values()] == [4, 1, 1]
+    sim.run_for(6)
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(6)
+    sim.conclude()

@@ -442,11 +442,9 @@ class Service:
         tokens_s = self.goodput_tokens_s() / max(self.scheduler.running, 1)
         strained, shut = self._resources.cost.cpu.strain > 1 / 2, self.scheduler.meter.out_of_turns
         around = Surroundings(standbys, lenders, homes, others_s, own, tokens_s, most, reserve, on_site, strained, shut)
-        around.losses, around.zone_of, around.has_verifier = (
-            fleet.losses,
-            fleet.zone_of,
-            not self._resources.model.absent,
-        )
+        around.losses, around.zone_of = fleet.losses, fleet.zone_of
+        around.has_verifier, around.share = not self._resources.model.absent, self._resources.cost.share
+        around.workers_of = lambda name: self._resources.workers.get(name, ONE).count
         return around
 
     def _among_engines(self) -> engines.Reach:

@@ -164,7 +164,7 @@ def _limits(pool: Snapshot, failover: Risk) -> tuple[Floats, float]:
         return most, inf
     spent = (failover.prefill_s + sum(pool.cell.others_s)) / most_s
     for row in np.flatnonzero(failover.heirs).tolist():
-        most[row] = most_sessions(pool.speeds[row], spent * failover.rates[row]) - failover.each
+        most[row] = most_sessions(pool.speeds[row], spent * failover.whole_rates[row]) - failover.each
     rows, cold = pool.standbys | pool.lenders | (pool.rows == HOME), most_s * float(failover.rates.sum())
     peaks = np.array([stock.peak for stock in pool.stocks])[rows]
     spare = pool.room[rows].sum() - COPY_ROOM * np.maximum(peaks - cold, 0).sum()

@@ -48,6 +48,7 @@ class Risk:
     inherited: int = 0  # sessions whose turns the heirs would share, if the risk is to hold while they are there
     newcomers: tuple[int, ...] = ()  # the cold tokens of each that has been admitted since the snapshot
     counted: Lack | None = None  # before the first of those, so that no admission goes through every text
+    shared: bool = False  # the other workers of this hub are lost too, and count on the same heirs
     beside: float = 0.0  # uncopied tokens of other cells' guests, that the same loss would bring to the same heirs
 
     @property
@@ -98,7 +99,7 @@ class Risk:
             return self.texts
         quickest = pool.speeds[int(self.rates.argmax())]
         cold = pool.least(pool.cold, self.heirs)
-        long = pool.whole > SHORT_PART * self.most_s * self.rates.max()
+        long = pool.whole > SHORT_PART * self.most_s * self.whole_rates.max()
         lasting = pool.to_come * pool.token_s[pool.host] > LASTING_S
         worthy: Flags = long | lasting | worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come)
         return self.texts & worthy
@@ -129,10 +130,20 @@ class Risk:
 
     @cached_property
     def rates(self) -> Floats:
+        """Of each heir's prefill, the part that these texts can count on."""
+        return self.whole_rates * self._parts
+
+    @cached_property
+    def whole_rates(self) -> Floats:
         if not self.inherited:
             return self.pool.rates * self.heirs
-        loads = zip(self.pool.speeds, (np.maximum(self.pool.running, self.kept) + self.each).tolist(), strict=True)
+        sessions = np.maximum(self.pool.running, self.kept) + self.each / self._parts
+        loads = zip(self.pool.speeds, sessions.tolist(), strict=True)
         return np.where(self.heirs, [prefill_rate(speed, sessions, full=True) for speed, sessions in loads], 0.0)
+
+    @property
+    def _parts(self) -> Floats | float:
+        return self.pool.heirs_parts if self.shared else 1.0
 
     @property
     def lag_s(self) -> float:
@@ -165,10 +176,10 @@ class Risk:
             return float(tokens / prefill_rate(pool.speeds[HOME], self.inherited, full=True)) * (self.inherited > 0)
         lack, rates = self.lack, self.rates[heirs]
         prefixes = pool.prefixes if self.newcomers else pool.prefixes - pool.new_prefixes
-        tokens, start_s = lack.tokens + sum(self.newcomers), prefixes[heirs] / rates
+        tokens, start_s = lack.tokens + sum(self.newcomers), prefixes[heirs] / self.whole_rates[heirs]
         order = start_s.argsort()
         together_s = ((tokens + (start_s * rates)[order].cumsum()) / rates[order].cumsum()).min()
-        longest_s = (start_s + max((lack.longest, *self.newcomers)) / rates).min()
+        longest_s = ((prefixes[heirs] + max((lack.longest, *self.newcomers))) / self.whole_rates[heirs]).min()
         alone_s = np.minimum(lack.rests / rates, lack.wholes / rates.sum()).max()
         return float(max(together_s, longest_s, alone_s, self.lag_s)) if lack.texts or self.newcomers else 0.0
 
@@ -187,7 +198,7 @@ def primary_lost(pool: Snapshot, heirs: Flags) -> Risk:
     most_s, others_s = failover_time_s(pool), sum(pool.cell.others_s)
     inherited = max(int(pool.running[HOME]), 1) if pool.cell.standbys else 0
     guests = pool.stocks[HOME].uncopied
-    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, inherited=inherited, beside=guests)
+    risk = Risk(pool, pool.whole > 0, heirs, most_s - others_s, inherited=inherited, shared=True, beside=guests)
     rates, aim_s = risk.rates[heirs], most_s / 3
     if pool.cell.losses == 1:
         aim_s = most_s / 2
@@ -218,7 +229,7 @@ def standby_lost_too(failover: Risk) -> list[Risk]:
             heirs &= pool.spreads | (pool.rows == heirs.argmax())
             inherited = failover.inherited + int(pool.running[row])
             most_s = failover.most_s * max(failover.inherited / max(inherited, 1), 1 / 2)
-            risks.append(Risk(pool, failover.texts, heirs, most_s, MARGIN**2 * most_s, inherited))
+            risks.append(Risk(pool, failover.texts, heirs, most_s, MARGIN**2 * most_s, inherited, shared=True))
     return risks
 
 

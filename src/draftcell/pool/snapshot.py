@@ -42,6 +42,8 @@ class Surroundings:
     losses: int = 1  # the zones for whose overlapping loss it keeps room
     zone_of: Callable[[str], str] = str  # a server's
     has_verifier: bool = True  # this server
+    share: float = 1.0  # of its verifier, if this process is one of a hub's workers
+    workers_of: Callable[[str], int] = lambda name: 1  # a server
 
 
 @dataclass
@@ -121,6 +123,16 @@ class Snapshot:
         together: Flags = self.zones[:, None] == self.zones
         outlived = np.any(self.staying & ~together, axis=1, keepdims=True)
         return np.where(outlived, together, np.eye(len(self.rows), dtype=bool))
+
+    @cached_property
+    def heirs_parts(self) -> Floats:
+        """Of each one's time, what this process's cells would have if their whole server were lost.
+
+        A hub's workers cannot see each other's forecasts, so they divide an heir as they do their own verifier.
+        An heir that has workers too has told of only one of those, which fewer of this hub's cells would share.
+        """
+        parts: Floats = np.minimum(self.cell.share * np.array([1, *map(self.cell.workers_of, self.names)]), 1.0)
+        return parts
 
     @cached_property
     def token_s(self) -> Floats:
