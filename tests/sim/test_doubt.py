@@ -101,6 +101,7 @@ def test_a_primary_whose_disk_fills_as_it_recovers_in_doubt_stands_aside():
 def split_and_restore(side):
     """The others go on without these two, which hear nothing. Then the store goes back to before that."""
     sim = wavering(LONG_REPLIES, servers=4)
+    sim.store.swap_late = lambda *swap: None  # or the primary might unlist one of the others as it is cut off
     snapshot, others = dict(sim.store.values), [name for name in sim.machines if name not in side]
     heal = sim.faults.cut(between(side, others))
     reconnect = [sim.faults.cut_from_records(sim.machines[name]) for name in side]

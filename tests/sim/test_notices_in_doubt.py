@@ -129,6 +129,7 @@ def test_and_at_a_cut_off_site_that_restarts():
 
 def test_nobody_waits_if_no_server_that_is_left_has_restarted():
     sim = running(1, servers=3, for_s=3)
+    sim.store.swap_late = lambda *swap: None  # one that landed after the break would spare the cell its doubt
     mend = sim.store.stop()
     publish(sim, CLOSED)
     sim.faults.inject("kill")

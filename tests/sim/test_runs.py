@@ -14,6 +14,12 @@ from draftcell.settings import ControlSettings
 QUICK = VerifierSpec(max_batch=16, fixed_ms=10, prefill_token_ms=0.01, cache_tokens=100_000)
 
 
+@pytest.fixture
+def strained(monkeypatch):
+    """Where slots are scarce, turns run on only in a process that is short of time."""
+    monkeypatch.setattr("draftcell.control.estimates.cpu.STRAINED_FROM", -1e9)
+
+
 def station(call_s=0.0, **riders):
     plan = replace(scenario({"cell": 0, "count": 40, "draft_tokens_s": [2, 5]} | riders), verifier=QUICK)
     sim = Trial(plan, ControlSettings(), Hardware(call_s=call_s), seed=1)
@@ -35,14 +41,19 @@ def steps(monkeypatch):
     return tried
 
 
-def test_turns_run_on_and_no_ack_is_gathered_for_over_a_quarter_of_a_second(steps):
-    sim = station()
+def test_with_slots_to_spare_turns_run_on_and_no_ack_is_gathered_for_over_a_quarter_of_a_second(steps):
+    sim = station(count=4)
     steps.clear()
     tokens = tokens_in_a_second(sim)
-    assert sum(steps) > tokens / 4 > 375
-    few = station(count=4)  # each of whom is in every batch
-    few.run_for(2)
-    assert 0.15 < longest_gap_s(few, 3) < 0.26
+    assert sum(steps) > tokens / 2 > 150
+    assert 0.15 < longest_gap_s(sim, 3) < 0.25
+
+
+def test_with_scarce_slots_and_time_to_spare_every_turn_is_bid_for(steps):
+    sim = station()
+    steps.clear()
+    assert tokens_in_a_second(sim) > 1500
+    assert not steps
 
 
 def test_a_reader_who_has_run_out_of_text_waits_for_no_gathering(monkeypatch):
@@ -60,13 +71,13 @@ def test_a_busy_process_commits_once_for_several_batches(steps):
     assert longest_gap_s(sim, 3) < 1
 
 
-def test_tokens_from_a_run_are_not_counted_as_accepted_drafts(steps):
+def test_tokens_from_a_run_are_not_counted_as_accepted_drafts(strained, steps):
     meter = station().primary().node.resources.loop.schedulers[0].meter
     assert sum(steps) > meter.tokens / 2
     assert meter.accepted <= meter.drafted
 
 
-def test_a_hung_verifier_holds_back_no_turn_that_is_between_batches():
+def test_a_hung_verifier_holds_back_no_turn_that_is_between_batches(strained):
     sim = station()
     machine = sim.primary()
     scheduler = machine.node.resources.loop.schedulers[0]
@@ -79,7 +90,7 @@ def test_a_hung_verifier_holds_back_no_turn_that_is_between_batches():
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_a_fault_during_runs_loses_no_token(fault, steps):
+def test_a_fault_during_runs_loses_no_token(fault, strained, steps):
     sim = station()
     assert any(steps) and longest_gap_s(sim, 2) < 1
     sim.faults.inject(fault)

@@ -37,7 +37,7 @@ def leaders(sim):
 
 
 def test_a_cut_costs_one_short_wait_and_no_epoch():
-    sim = sited(fixed_ms=20)
+    sim = sited(fixed_ms=20, control=ControlSettings(policy="verifier-only"))  # which gathers no acks for long
     assert sim.record(0).site == SITE and len(sim.record(0).standbys) == 3
     cut_s, heal = sim.now_s, cut(sim)
     sim.run_for(15)

@@ -48,7 +48,6 @@ def test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_rider
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=LATE, reason="starved-servers-in-a-metro.md")
 def test_they_do_so_when_it_loses_still_more_at_once():
     for call_s in 3e-4, 3.5e-4, 4e-4, 4.5e-4:  # one that is slow enough falls silent, and is replaced in time
         sim = running({"count": 120, "reply_tokens": 3000}, fixed_ms=30, hardware=SOUND, for_s=2)

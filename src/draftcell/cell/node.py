@@ -481,7 +481,7 @@ class Node:
         elif isinstance(message, Warm):
             working = self._may_help(message.cell, message.batch_s)
             stock = self.lender.stock(message, resources.checked(), working, resources.draining)
-            stock.starting = resources.starting()
+            stock.starting = resources.starting() + self.lender.texts.intake.starting(but=message.cell)
             stock.strain = resources.shortage.strain(self._clock.time())
             self._send(sender.name, stock)
             self.lender.texts.cells[message.cell].primary = sender.name

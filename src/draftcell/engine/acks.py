@@ -11,7 +11,7 @@ from draftcell.engine.deadlines import Deadlines
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.readers import TOKEN_S
 from draftcell.engine.seating.seat import Seat
-from draftcell.pool.forecast import LEG_S
+from draftcell.pool.forecast import LEG_S, SHORTEST_LEG_S
 from draftcell.protocol.phone import NO_DRAFT, Ack, Order, stamp
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.uplink.bucket import UNORDERED_S
@@ -30,23 +30,25 @@ class Acks:
         self._outbox = outbox
         self._deadlines = deadlines
         self._owed: dict[Seat, None] = {}
-        self._now, self._unhurried_until = -inf, -inf
 
     def gained(self, seats: list[Seat], orders: list[Order], now: float, legs: bool) -> None:
-        """The tokens of a helper's `legs` have been gathered there, so they only wait for the next write."""
+        """The `legs` of a run have been gathered by their helper, so they only wait for a regular write."""
         at, save_at = stamp(now), self._outbox.pulse.save_after(now)
         for seat, order in zip(seats, orders, strict=True):
             if order.draft_max or now >= seat.gather_until or seat.session is None:
-                self.write(seat, order, now, at)
-            elif legs:
-                self.write(seat, order, now, at, awaited=save_at > seat.gather_until + TICK_S)
-            elif seat.session.finish:
+                self.write(seat, order, now, at, SHORTEST_LEG_S * legs)
+            elif legs and save_at <= seat.gather_until + TICK_S:
+                self.write(seat, order, now, at, save_at - now, awaited=False)
+            elif legs or seat.session.finish:
                 self.write(seat, order, now, at)
             else:
                 self._owed[seat] = None
 
-    def write(self, seat: Seat, order: Order, now: float, at: int, awaited: bool = True) -> None:
-        """Show the phone all that it lacks, with the next write. `at` is the stamp for `now`."""
+    def write(self, seat: Seat, order: Order, now: float, at: int, skip_s: float = 0.0, awaited: bool = True) -> None:
+        """Show the phone all that it lacks, with the next write. `at` is the stamp for `now`.
+
+        Its next ack is gathered for the first regular write after `skip_s`.
+        """
         if seat.gather_until:
             self._owed.pop(seat, None)
         session, position = seat.session, seat.sent
@@ -61,7 +63,7 @@ class Acks:
             add(seat.connection, ack)
             seat.sent = position + len(tokens)
             seat.read_until = max(seat.read_until, now) + len(tokens) * TOKEN_S
-            seat.gather_until = self._gather_until(seat, now) if tokens and not order.draft_max else 0.0
+            seat.gather_until = self._gather_until(seat, now, skip_s) if tokens and not order.draft_max else 0.0
 
     def write_due(self, now: float) -> None:
         for seat in [seat for seat in self._owed if now >= seat.gather_until]:
@@ -74,10 +76,12 @@ class Acks:
         self._owed.pop(seat, None)
         seat.gather_until = 0.0
 
-    def _gather_until(self, seat: Seat, now: float) -> float:
-        if now != self._now:
-            regular_at = self._outbox.pulse.save_after(now + GATHER_S) - TICK_S / 10
-            self._now, self._unhurried_until = now, regular_at if self.running <= SMALL_CELL else now + LEG_S
-        has_text = self._unhurried_until + DELIVERY_S <= seat.read_until
+    def _gather_until(self, seat: Seat, now: float, skip_s: float) -> float:
+        """A phone that hears nothing for 0.25 s doubts its radio, so the usual gap stays well under that."""
+        if self.running > SMALL_CELL:
+            until = now + LEG_S
+        else:
+            until = self._outbox.pulse.save_after(now + skip_s + TICK_S / 2) - TICK_S / 10
+        has_text = until + DELIVERY_S <= seat.read_until
         moving = self._deadlines.leaving  # which waits for a moment at which all waits are short
-        return self._unhurried_until if has_text and self._gathers and not moving else now + GATHER_S
+        return until if has_text and self._gathers and not moving else now + GATHER_S

@@ -13,6 +13,7 @@ from draftcell.pool.forecast import LEG_S
 from draftcell.ports import Clock, Timer
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 
+TICKS_PART = 0.1  # of a process's time, that quick ticks may take
 EARLY_S = TICK_S / 2  # a tick is never set for sooner than this
 
 
@@ -108,17 +109,24 @@ class Pulse:
             self._tick(now, quick_at)
         elif server.next_dispatch_at(now) <= soon:
             server.dispatch(now)
-        if beating:
+        if beating or self._tick_at < self._beat_at:
             self._beat_at = min(self._after(soon, HEARTBEAT_S), self._tick_at)
             server.keep_alive(now, self._beat_at)
         self._wake_at_time(quick_at if stalled else self._beat_at)
         self.dispatch_at(max(server.next_dispatch_at(now), now + TICK_S))
 
     def _tick(self, now: float, quick_at: float) -> None:
-        elapsed_s, self._elapsed_s, self._tick_at = self._elapsed_s, 0.0, quick_at
+        """A busy process that is slow at its ticks has fewer, or they would take the time that a recovery needs."""
+        elapsed_s, self._elapsed_s, began_s = self._elapsed_s, 0.0, self._clock.thread_s()
         self._server.tick(now, elapsed_s)
+        quiet = self._server.quiet()
         if self._server.calm(now):
-            self._tick_at = self._after(now + EARLY_S, LEG_S if self._server.quiet() else HEARTBEAT_S)
+            self._tick_at = self._after(now + EARLY_S, LEG_S if quiet else HEARTBEAT_S)
+        elif quiet:
+            self._tick_at = quick_at
+        else:
+            rest_s = min((self._clock.thread_s() - began_s) / TICKS_PART, HEARTBEAT_S - TICK_S)
+            self._tick_at = max(quick_at, self._after(now + rest_s, TICK_S))
 
     def _dispatch(self) -> None:
         self._dispatch_at, self._dispatch_timer = inf, None

@@ -98,7 +98,7 @@ class CellScheduler:
         # An admission that brings neither text nor an order shares a later write, such as the first token's.
         awaited = bool(session.finish or session.tokens or order.draft_max)
         self._post_admission(connection, seat.ticket, session, seat.cached, awaited)
-        self._acks.write(seat, order, now, stamp(now), awaited)
+        self._acks.write(seat, order, now, stamp(now), awaited=awaited)
 
     def repeat(self, connection: PhoneConnection, resume: Resume, now: float) -> bool:
         """Answer a handed rider's own resume, if starting afresh would cost its place in a batch or a queue."""
@@ -293,8 +293,8 @@ class CellScheduler:
                 finished.append((seat, session))
         if outcomes:
             self.deadlines.served(seat.number for seat in gained)
-            legs = lent_by is not None and any(outcome.ran for outcome in outcomes)
-            self._acks.gained(gained, self.controller.verified(now, outcomes), now, legs)
+            legs = lent_by is not None and self.controller.outrun[outcomes[0].seat]
+            self._acks.gained(gained, self.controller.verified(now, outcomes), now, bool(legs))
             self.outbox.when_saved(partial(self._saved, outcomes, now if self.outbox.awaited else None), awaited=False)
         for seat, session in finished:
             self._finish(seat, session, now)

@@ -27,6 +27,7 @@ COPY_GAIN = 2.5  # times its prefill, that a copy must save, since it is also ke
 LONGEST_RUN_S = 1.0  # for which a helper may go on with a loan, with no word from its primary
 LEG_S = 0.2  # of a run, between two of its answers
 SHORTEST_LEG_S = LEG_S / 4  # a run's first leg is cut or stretched, to end when its cell's other legs do
+DUE_EVERY_S = 0.35  # a guest's turn, which is the soonest due of any
 LEAST_HOSTING_S = 0.45  # with less, early turns and copies take much of a helper's time
 SHUT_HOSTING_S = LEAST_HOSTING_S / 2  # which is worth it only to a cell that would otherwise admit nobody
 
@@ -113,13 +114,15 @@ def turn_s(server: Speed, sessions: float) -> float:
     return server.batch_s + server.late_s + max(round_s, min(server.stretch * round_s, ROUND_S))
 
 
-def prefill_rate(server: Speed, sessions: float, full: bool = False) -> float:
+def prefill_rate(server: Speed, sessions: float, full: bool = False, calm: bool = False) -> float:
     """In tokens a second, beside a turn for each session. To be `full`, a round takes whole batches less one slot.
 
+    While all is `calm`, every session may be in every batch. A recovery gives only the turns that are due.
     With one slot, a chunk cannot share the fixed cost of a turn's batch.
     """
     round_s = ceil(sessions / max(slots(server) - 1, 1)) * server.batch_s if full else sessions / server.turns_s
-    batch_s = server.batch_s * (1 - server.turns_part * max(1 - sessions / slots(server), 0))
+    checked = sessions if calm else sessions * min((server.batch_s + server.chunk_s) / DUE_EVERY_S, 1)
+    batch_s = server.batch_s * (1 - server.turns_part * max(1 - checked / slots(server), 0))
     chunks, free = server.chunk_s / (server.chunk_s + batch_s), 1 - round_s / LONGEST_WAIT_S
     return server.tokens_s * min(max(free if slots(server) > 1 else chunks * free, 1 - TURNS_PART), chunks or 1.0)
 

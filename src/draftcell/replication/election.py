@@ -49,6 +49,7 @@ class Election:
         self._enquiry = Enquiry(context)
         self._asked_disk_at = self._summoned_at = self._summon_at = self._offer_at = -inf
         self._site_lost_at = inf  # since when neither this server nor its site disk has heard a primary
+        self._founded_at = inf  # when it first saw a founding that had gone without some server
         self._current = False  # `stored` is from the latest read
         self._busy = False
         self._refusal = ""  # of the last swap. A store that is over its quota still answers reads.
@@ -185,7 +186,9 @@ class Election:
         names = self._named + poll.holders * (waited_s > LATE_S or not poll.listed)
         self._enquiry.ask(poll.outsiders or poll.enquiring, now)
         self._unanswered_at = dict.fromkeys(poll.outsiders, now) | self._unanswered_at
-        spared = latecomers(context, poll.record) * (waited_s < GIVE_UP_S)
+        if spared := latecomers(context, poll.record):
+            self._founded_at = min(self._founded_at, now)
+            spared *= now < self._founded_at + GIVE_UP_S
         for name in dict.fromkeys(names):
             if name not in (context.me.name, *spared) and (poll.listed or not self._rests(name, now)):
                 self._asked_at[name] = now

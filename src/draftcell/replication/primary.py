@@ -180,12 +180,17 @@ class Primary:
         return reason + (f"; the record store: {membership.trouble}" if membership.trouble else "")
 
     def calm(self, now: float) -> bool:
-        """The epoch is not new, the record is settled, and no follower has owed a confirmation for long."""
-        in_sync = self.in_sync
-        unsettled = in_sync.late or in_sync.joining or self.census.awaited or len(self.membership.binding) > 1
-        if unsettled or now < self._began_at + PROMISED_RESUME_S:
+        """The epoch is not new, the record is settled, and every follower keeps up or has long been gone."""
+        in_sync, binding = self.in_sync, self.membership.binding
+        if in_sync.joining or self.census.awaited or len(binding) > 1 or now < self._began_at + PROMISED_RESUME_S:
             return False
-        return all(each.confirming and now < each.owes_since + OWED_S for each in in_sync.followers.values())
+        named = [member.name for member in binding[0].backers]
+        for name, follower in in_sync.followers.items():
+            gone = follower.stage == Stage.CALLING and now > follower.heard_at + PROMISED_RESUME_S and name not in named
+            keeps_up = follower.confirming and now < follower.owes_since + OWED_S and name not in in_sync.late
+            if not (gone or keeps_up):
+                return False
+        return True
 
     def held_s(self, now: float) -> float:
         """How long the oldest write has been held, besides the round trip that every write takes."""

@@ -90,7 +90,7 @@ class Streams:
         for follower in self._in_sync.followers.values():
             if follower.unsent is not None:
                 self._send_now(follower, follower.unsent, now)
-            else:
+            elif follower.catch_up is not None:
                 self._context.send(follower.name, peer.Beat(self._context.cell, self._primary.epoch))
 
     def pace(self, reserve: Member | None, now: float) -> None:

@@ -18,7 +18,7 @@ from draftcell.control.flow.bidder import STOPPED_S, Bidder
 from draftcell.control.flow.grants import Grants
 from draftcell.control.flow.market import Market
 from draftcell.control.flow.options import Options
-from draftcell.control.flow.plans import make_plans
+from draftcell.control.flow.plans import PROBE_ABOVE_PRICE, make_plans
 from draftcell.control.flow.trees import LEAST_TREE_TOKENS, plan_trees
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.phone import Draft, Order
@@ -96,9 +96,13 @@ class Flow(Controller):
         return self.rested(now) & ((self._auction.bids(now, self.market.slot_price) >= prices) | (prices <= FREE_SLOT))
 
     def may_run_on(self, seat: int) -> bool:
-        cheap = self.bidders[seat].filler or self.market.slot_price < 1 + self.market.message_price
-        may_guess = self.guesses.corpus() is not None and not self.cost.cpu.strain  # which a run would forgo
-        return cheap and not (may_guess or self._held[seat]) and seat not in self.guesses.checking
+        """A run forgoes bids and the server's guesses. So it needs slots to spare, or a process that has no time."""
+        market = self.market
+        if self.cost.cpu.strain:
+            pays = self.bidders[seat].filler or market.slot_price < 1 + market.message_price
+        else:
+            pays = market.slot_price < PROBE_ABOVE_PRICE and self.guesses.corpus() is None
+        return pays and not self._held[seat] and seat not in self.guesses.checking
 
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S

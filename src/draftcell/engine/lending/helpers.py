@@ -19,7 +19,7 @@ from draftcell.models.base import NO_LIMIT
 from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, turn_s
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Strain, Warm
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
@@ -175,6 +175,7 @@ class Helpers:
         self.idle = False  # see `Plan`
         self.planned = False  # see `Warm`
         self.batch_s = 0.0  # likewise
+        self._recovering_until = context.clock.time() + PROMISED_RESUME_S * (epoch > 1)
         self._all_polled_at = -inf
         self._context = context
         self._polls = epoch << 32
@@ -269,7 +270,8 @@ class Helpers:
         engine = stock.engine.identity
         others = [each for each in self.up() if each is not helper and each.engine == engine]
         verifiers = [Alternative(each.stock.strain, each.stock.leaving, each.spare_turns) for each in others]
-        use = use_of(stock.strain, helper.sessions, engine == self.own_engine, verifiers)
+        recovering = self.hurried or helper.polled_at < self._recovering_until
+        use = use_of(stock.strain, helper.sessions, engine == self.own_engine, verifiers, recovering)
         if use is not Use.STAYING:
             stock.leaving_s = 0.0
         stock.working = use is not Use.LOST

@@ -58,6 +58,10 @@ class Intake:
         self._count(now)
         return sum(self._uncopied.values()) - (0 if but is None else self._uncopied.get(but, 0))
 
+    def starting(self, but: int) -> int:
+        """The other cells' newcomers that are still waiting for room."""
+        return sum(cell != but for cell, _ in self.held.values())
+
     def line(self, now: float) -> Backlog:
         """What a newcomer with a short prompt would find ahead of her."""
         self._count(now)
@@ -112,7 +116,8 @@ class Intake:
             return
         self._counted_at = now
         budget = max((told.tokens for told in self._budgets.values() if now < told.until), default=inf)
+        budget *= self._prefill.pace.share  # a hub's workers are lost together
         self._budget = min([budget, *(told.tokens for told in self._spare.values() if now < told.until)])
         self._uncopied = {cell: max(n - self._copied.get(cell, 0), 0) for cell, n in self._hosted(now).items()}
-        self._rate = prefill_rate(self._prefill.pace.speed, self.sessions)
+        self._rate = prefill_rate(self._prefill.pace.speed, self.sessions, calm=True)
         self._line = self._ahead_of(now, now)

@@ -27,9 +27,14 @@ class Alternative(NamedTuple):
     spare_turns: float  # in sessions
 
 
-def use_of(strain: Strain, guests: int, engine_at_home: bool, others: Sequence[Alternative]) -> Use:
-    """What a cell makes of a helper with that strain, which checks so many of its sessions."""
-    if strain is Strain.NONE:
+def use_of(
+    strain: Strain, guests: int, engine_at_home: bool, others: Sequence[Alternative], recovering: bool = False
+) -> Use:
+    """What a cell makes of a helper with that strain, which checks so many of its sessions.
+
+    While it is `recovering` from a loss, it needs every verifier that its forecast may have counted on.
+    """
+    if strain is Strain.NONE or (recovering and strain is not Strain.STALLING):
         return Use.STAYING
     if strain is Strain.RESTING and not engine_at_home and not _may_rest(others):
         return Use.STAYING
