@@ -96,6 +96,16 @@ That is [a lack of CPU](starved-servers-in-a-metro.md) as such. The test now has
 These are real processes. In `hub-lost`, the longest waits of three runs were 5.33, 4.54 and 4.91 s, and no calm wait passed 1.75 s.
 
 `push-alert-lost` is worse. In three runs on 16 cores, 193 to 239 replies resumed late, after up to 6.2 s. The old admission had 18 and 112, of up to 5.5 s, but it seated far fewer and broke the 2 s over a thousand times.
-A shortened run in the simulator resumes within 2.8 s, and it charges nothing for CPU. So the heirs' CPU is my guess, and the forecast's margin is plainly too small for it. It was not traced, and no test has this case.
+A shortened run in the simulator resumed within 2.8 s, so I guessed at the heirs' CPU. That was wrong.
+
+## The workers each spent the whole forecast
+
+On quiet cores the heirs were elected in 0.3 s, and their verifiers were then 93% busy for five seconds. They prefilled 150,000 tokens, where the forecast had time for about 110,000.
+Each of the hub's four workers counted only its own cell's cold text against all of the heirs' time. The simulated hub had been one process, which adds its cells up.
+
+A worker now counts on the same part of each heir as it has of its own verifier, and its guests get that part of their budget. An heir with workers of its own is divided less, since each cell has its own worker there.
+`test_a_hubs_workers_leave_no_more_cold_text_together_than_its_heirs_can_prefill_in_time` fails without that. The bug was in 0.6.0 too.
+
+A run on a busy machine showed one more cause. An heir that had been short of CPU seconds before was spared, and its verifier did none of the recovery. A recovering cell now spares only helpers that keep stalling.
 
 In one of those runs, both checkers found one token that is in no batch of the history. No token was wrong or lost. A killed hub may not have written its last batch, but the run's folder was not kept, so that is not known.
