@@ -155,6 +155,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Applying the fleet's settings](applying-settings.md)
 - [Restarting in groups](restarting-in-groups.md)
 - [A thousand stations: reloads, `status` and etcd](large-fleets.md)
+- [A storm day on many machines](storm-on-many-machines.md)
 - [Servers of two releases never serve together](one-release-at-a-time.md)
 - [Credentials](credentials.md)
 - [Riders' tokens from an identity provider](rider-tokens.md)
