@@ -149,8 +149,10 @@ def report(baseline: Contender, other: Contender) -> None:
         each_round = ", ".join(f"{ratio:.2f}" for ratio in ratios)
         print(f"{other.name:12}{riders:3} riders: {median(ratios):.2f} times {baseline.name} ({each_round})")
     common = baseline.replies.keys() & other.replies.keys()
-    differing = sum(baseline.replies[question] != other.replies[question] for question in common)
-    print(f"{other.name:12}{differing} of {len(common)} replies differ from those of {baseline.name}")
+    differing = [question for question in common if baseline.replies[question] != other.replies[question]]
+    print(f"{other.name:12}{len(differing)} of {len(common)} replies differ from those of {baseline.name}")
+    for question in differing:
+        print(f"  {question!r}\n    {baseline.replies[question]!r}\n    {other.replies[question]!r}")
 
 
 @asynccontextmanager
