@@ -99,7 +99,7 @@ def test_a_reply_goes_on_after_vllm_is_killed(vllm, own):
 def test_only_the_threads_that_run_the_model_are_bound_to_cores(runner, tiny_model):
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < 3:
-        pytest.skip("threads are bound only on three cores or more")
+        pytest.skip("it needs three cores")
     earlier = psutil.Process().children()
     os.sched_setaffinity(0, cores[:3])
     try:

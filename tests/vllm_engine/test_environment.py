@@ -61,7 +61,7 @@ def test_a_server_does_not_agree_to_settings_with_which_it_could_not_start_vllm(
 
 @pytest.mark.parametrize(
     ("threads", "cores", "bound_to"),
-    [(2, [4, 6, 7], "4 6"), (8, [0, 1, 2, 3], None), (2, [0, 1, 2, 3], None), (1, [0, 1], None)],
+    [(2, [4, 6, 7], "4 6"), (8, [0, 1, 2, 3], None), (2, [0, 1, 2, 3], None), (1, [0, 1], "0")],
 )
 def test_threads_keep_their_cores_only_if_they_leave_just_one(threads, cores, bound_to):
     variables = thread_variables(threads, cores)

@@ -19,7 +19,7 @@ def thread_variables(threads: int, cores: Sequence[int]) -> dict[str, str]:
     servers share all cores, and there threads that kept their cores would shut each other out.
     """
     variables = {"OMP_NUM_THREADS": str(min(threads, len(cores)))}
-    if threads > 1 and threads == len(cores) - 1:
+    if threads == len(cores) - 1:
         variables[AFFINITY] = " ".join(map(str, cores[:threads]))
         variables["GOMP_SPINCOUNT"] = LONG_SPIN  # the core of a thread that sleeps is given to others
     return variables
