@@ -147,7 +147,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Guesses and llama.cpp, on a real model](real-model-guesses.md)
 - [Obeying a model's files](model-files.md)
 - [Engines from other packages](plug-in-engines.md)
-- [vLLM as the verifier](vllm.md)
+- [vLLM as the verifier](vllm.md), and [its speed beside `vllm serve`](vllm-speed.md)
 - [A session belongs to one engine](engines.md)
 
 ## Operating a fleet

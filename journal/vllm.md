@@ -60,7 +60,7 @@ Tiny Gemma 2 and Mistral models with sliding windows, and Qwen3 on two tensor-pa
 
 ## Beside `vllm serve`
 
-The goals were 0.9 times its tokens a second with no drafts, and with the server's guesses twice for one rider and no loss at 64. **Only the one rider's goal was met, and 0.9 only at eight riders.**
+The goals were 0.9 times its tokens a second with no drafts, and with the server's guesses twice for one rider and no loss at 64. **Only the one rider's goal was met, and 0.9 only at eight riders.** [A later entry](vllm-speed.md) found some of the causes.
 
 `benchmarks/beside_vllm.py --seconds 8` ran in fp32 without compiling, with two threads on three cores. The cell ran with `--inexact`, which in fp32 on a CPU only skips the trial at the start.
 Riders asked the opening questions of the Schema-Guided Dialogue data set. The corpus had 66,605 tokens, from a bf16 run on 800 other questions. The machine's other cores had a load of 19 to 80, and a step is bound by memory, so runs differ widely.
