@@ -61,6 +61,11 @@ def by_two_ways(monkeypatch, elsewhere):
     monkeypatch.setattr(Station, "dial", dial_by_two_ways)
 
 
+def read_at_once(monkeypatch):
+    """No reader has text in hand, so no ack is gathered for long."""
+    monkeypatch.setattr("draftcell.engine.acks.TOKEN_S", 0.0)
+
+
 def longest_gap_s(sim, since_s):
     last, longest = {}, 0.0
     for row in events(sim, "ack", since_s):

@@ -3,7 +3,7 @@
 from collections import Counter
 
 import pytest
-from simulated import Probe, fleet, flowing, longest_gap_s, running
+from simulated import Probe, fleet, flowing, longest_gap_s, read_at_once, running
 
 from draftcell.cell.node import Node
 from draftcell.engine.lending import guard
@@ -11,7 +11,6 @@ from draftcell.engine.lending.placement import Placement
 from draftcell.protocol import phone as wire
 from draftcell.replication import silence
 from draftcell.replication.timing import HEARTBEAT_S
-from draftcell.settings import ControlSettings
 
 CACHED = {"max_batch": 4, "fixed_ms": 20, "prefill_token_ms": 0.05}
 GPU = {"max_batch": 64, "fixed_ms": 10, "prefill_token_ms": 0.02}
@@ -105,9 +104,9 @@ def test_a_newcomer_starts_although_the_news_of_her_prefill_is_lost(monkeypatch)
     sim.run_until(probe.tokens, 0.5, "its token", step_s=0.01)
 
 
-def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in():
-    every_batch = ControlSettings(policy="fifo")  # whose acks all have orders, so that none is gathered
-    sim = running(12, servers=4, fixed_ms=20, for_s=7, control=every_batch)
+def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in(monkeypatch):
+    read_at_once(monkeypatch)
+    sim = running(servers=4, fixed_ms=20, for_s=7)
     sim.store.swap_late = lambda *swap: None
     writes = writes_in_two_seconds(sim)
     assert 0 < writes["s3"] < writes["s1"] / 2
@@ -117,6 +116,14 @@ def test_the_reserve_gets_several_writes_as_one_until_it_must_stand_in():
     writes = writes_in_two_seconds(sim)
     assert writes["s3"] > 0.9 * writes["s2"] > 50
     assert longest_gap_s(sim, since_s) < 0.7
+
+
+def test_it_stands_in_as_soon_while_acks_are_gathered():
+    sim = running(servers=4, fixed_ms=20, for_s=9)
+    sim.faults.inject("etcd_down")
+    since_s, _ = sim.now_s, sim.faults.pause(sim.machines["s1"])
+    sim.run_for(3)
+    assert len(flowing(sim)) == 6 and longest_gap_s(sim, since_s) < 0.7
 
 
 def test_a_steady_cell_reviews_its_pool_once_a_second_and_a_growing_one_four_times(monkeypatch):

@@ -3,13 +3,12 @@
 from itertools import pairwise
 
 import pytest
-from simulated import LONG, Probe, acks_sent, doubts, events, flowing, running, stored, target, waits_for
+from simulated import LONG, Probe, acks_sent, doubts, events, flowing, read_at_once, running, stored, target, waits_for
 from warm import shared
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.protocol import phone as wire
 from draftcell.replication import catch_up
-from draftcell.settings import ControlSettings
 
 EVERYONE = set(range(6))
 
@@ -118,11 +117,13 @@ def test_a_second_failure_during_a_catch_up(second):
     sim.conclude()
 
 
-def test_a_long_catch_up_holds_no_ack(monkeypatch):
+@pytest.mark.parametrize(("has_text", "most_s"), [(False, 0.2), (True, 0.25)])
+def test_a_long_catch_up_holds_no_ack(has_text, most_s, monkeypatch):
+    if not has_text:
+        read_at_once(monkeypatch)
     monkeypatch.setattr(catch_up, "CHUNK_SESSIONS", 2)
     riders = {"count": 1, "reply_tokens": 3000}, {"count": 7, "reply_tokens": 2}
-    ungathered = ControlSettings(policy="verifier-only")
-    sim = running(*riders, control=ungathered, station_round_trip_ms=30)
+    sim = running(*riders, station_round_trip_ms=30)
     newcomer = sim.members()[2]
     sim.faults.inject("wipe", newcomer)()
     sim.run_until(lambda: newcomer.process.alive, 1, "a restart")
@@ -130,7 +131,7 @@ def test_a_long_catch_up_holds_no_ack(monkeypatch):
     assert sim.run_until(sim.whole, 10, "the catch-up") > 1
     sim.run_for(0.5)
     times = [row["t"] for row in events(sim, "ack", since_s) if row["phone"] == 0]
-    assert max(later - earlier for earlier, later in pairwise(times)) < 0.2  # a batch takes 0.06 s
+    assert max(later - earlier for earlier, later in pairwise(times)) < most_s  # a batch takes 0.06 s
     sim.conclude()
 
 

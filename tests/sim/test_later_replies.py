@@ -215,21 +215,23 @@ OUTAGES = pytest.mark.parametrize("outage", ["cut", "break"])
 
 
 @OUTAGES
-@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("restarts", ["never", "with the store", "before the store"])
 def test_an_unfinished_later_reply_goes_on_although_its_primary_has_died(outage, restarts):
     sim, heal = erased_during_an_outage(outage)
     sim.watch.erased.add((first := Probe(sim)).ask(LONG))
     sim.run_for(2)
     start = sim.faults.inject("kill")
-    if restarts:
+    if restarts != "never":
         start()
-        sim.run_for(2)  # so that it is up before the store, and no recovery goes on without it
+    if restarts == "before the store":
+        sim.run_for(2)
     heal()
     sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor", step_s=0.001)
     earlier = wire.session_id("earlier", LONG)
     assert not any(each.node.copies[0].table.get(earlier) for each in sim.machines.values() if each.process.alive)
     doubt = (probe := Probe(sim)).wait_for(wire.Status).doubt
-    assert bool(doubt) == (outage == "break" and not restarts)
+    if (outage, restarts) != ("break", "with the store"):  # a race decides whether that recovery goes on without it
+        assert bool(doubt) == (outage == "break" and restarts == "never")
     probe.send(wire.Resume(1, wire.session_id("probe", LONG), len(first.tokens()), vouch=doubt))
     sim.run_for(2)
     shown = first.tokens() + probe.tokens()

@@ -70,8 +70,8 @@ def test_the_verifiers_that_share_two_recoveries_finish_together():
     assert max(done_s.values()) - min(done_s.values()) < 0.8
 
 
-def drain_among_crowded_caches():
-    sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000)
+def drain_among_crowded_caches(losses=1):
+    sim = cached.running(70, 50, 50, 50, 50, servers=5, lend=True, for_s=40, cache_tokens=32_000, losses=losses)
     since_s, old = sim.now_s, sim.primary()
     old.node.drain(stopping=True)
     sim.run_until(lambda: sim.primary() not in (old, None), 14, "the handover")
@@ -84,10 +84,13 @@ def drain_among_crowded_caches():
     return sim, since_s, newcomer, restart
 
 
-def test_a_drain_among_crowded_caches_delays_no_reply_and_ends_before_its_deadline():
-    sim, since_s, _, _ = drain_among_crowded_caches()
+@pytest.mark.parametrize("losses", [1, 2])
+def test_a_drain_among_crowded_caches_delays_no_reply_and_ends_before_its_deadline(losses):
+    sim, since_s, newcomer, _ = drain_among_crowded_caches(losses)
     assert cached.longest_wait_s(sim, since_s) < 1.8
     assert not events(sim, "wait", since_s)
+    if losses == 2:  # the drain has room of its own
+        assert newcomer.all(wire.Admit) and not newcomer.all(wire.Refuse)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="draining-cell-refuses-riders.md")

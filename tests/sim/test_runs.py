@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import events, longest_gap_s, scenario
+from simulated import events, longest_gap_s, read_at_once, scenario
 
 from draftcell.engine import acks
 from draftcell.engine.prefill.cache import Cache
@@ -57,7 +57,7 @@ def test_with_scarce_slots_and_time_to_spare_every_turn_is_bid_for(steps):
 
 
 def test_a_reader_who_has_run_out_of_text_waits_for_no_gathering(monkeypatch):
-    monkeypatch.setattr(acks, "TOKEN_S", 0.0)  # she reads all at once
+    read_at_once(monkeypatch)
     sim = station(count=4, reply_tokens=3000)
     sim.run_for(2)
     assert longest_gap_s(sim, 4) < acks.GATHER_S + 0.03

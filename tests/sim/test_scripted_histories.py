@@ -20,9 +20,9 @@ SERVERS = ["s0", "s1", "s2", "s3"]
 class History:
     """One rider's reply, and the steps of the model's scripts."""
 
-    def __init__(self, cells=1, servers=4, policy="flow"):
+    def __init__(self, cells=1, servers=4):
         plan = scenario(*(QUIET | {"cell": cell} for cell in range(cells)), servers=servers, retention_s=RETENTION_S)
-        self.sim = WaveringTrial(plan, ControlSettings(policy=policy), Hardware(), seed=1)
+        self.sim = WaveringTrial(plan, ControlSettings(), Hardware(), seed=1)
         self.sim.run_for(4)
         self.text, self.down = [], {}
 
@@ -132,14 +132,17 @@ def test_a_reply_that_expired_and_was_asked_again_in_one_epoch_beats_its_longer_
 
 
 def test_the_tails_of_two_dead_primaries_both_lose():
-    history = History(servers=5, policy="verifier-only")  # which gathers no tokens that could pass for a tail
+    history = History(servers=5)
     history.ask(0.5)
     history.die_with_a_tail()
     history.die_with_a_tail()
-    history.ask(0.15)
+    shown = len(history.text)
+    history.ask(0.5)
+    assert len(history.text) > shown  # or a tail would only continue her text, and might be kept
+    saved = stored(history.sim, LONG)
     history.recover()
     history.assert_kept()
-    assert len(stored(history.sim, LONG)) <= len(history.text) + 1
+    assert stored(history.sim, LONG) == saved
 
 
 @pytest.mark.parametrize(("ahead", "stopped"), [("epoch", False), ("epoch", True), ("date", False)])

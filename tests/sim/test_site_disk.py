@@ -6,12 +6,13 @@ from planted import BUGS, planted
 from sim.test_expiry_by_line import QUIET
 from sim.test_scripted_histories import RETENTION_S
 from sim.test_vouching import Doubted
-from simulated import LONG, Probe, epochs, events, fleet, flowing, longest_gap_s, running, scenario
+from simulated import LONG, Probe, epochs, events, fleet, flowing, longest_gap_s, read_at_once, running, scenario
 
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.served import served_by
 from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.lab.sim.world import ViolationError
+from draftcell.pool.forecast import LEG_S
 from draftcell.protocol import phone as wire
 from draftcell.replication import claims, quorum
 from draftcell.replication.census import Census
@@ -36,8 +37,11 @@ def leaders(sim):
     return [name for name, machine in sim.machines.items() if 0 in served_by(machine)]
 
 
-def test_a_cut_costs_one_short_wait_and_no_epoch():
-    sim = sited(fixed_ms=20, control=ControlSettings(policy="verifier-only"))  # which gathers no acks for long
+@pytest.mark.parametrize(("has_text", "most_s"), [(False, 0.3), (True, 0.3 + LEG_S)])
+def test_a_cut_costs_one_short_wait_and_no_epoch(has_text, most_s, monkeypatch):
+    if not has_text:
+        read_at_once(monkeypatch)
+    sim = sited(fixed_ms=20)
     assert sim.record(0).site == SITE and len(sim.record(0).standbys) == 3
     cut_s, heal = sim.now_s, cut(sim)
     sim.run_for(15)
@@ -47,7 +51,7 @@ def test_a_cut_costs_one_short_wait_and_no_epoch():
     Probe(sim).ask(LONG)  # with no vouch
     heal()
     sim.settle()
-    assert longest_gap_s(sim, cut_s) < 0.3 and epochs(sim) == 1 and not sim.primary().status(0).site_alone
+    assert longest_gap_s(sim, cut_s) < most_s and epochs(sim) == 1 and not sim.primary().status(0).site_alone
     sim.conclude()
 
 
