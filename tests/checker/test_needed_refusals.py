@@ -32,9 +32,11 @@ def reply(cell, tokens, prefix=None):
         pytest.param([reply(cell, 250) for cell in range(4)], [], False, id="no cache holds three neighbours"),
         pytest.param([reply(0, 260, "rules")] * 2, [], True, id="a shared prefix counts"),
         pytest.param([reply(0, 100, "rules")] * 3, [], False, id="but only once"),
-        pytest.param([reply(0, 410)], [(reply(0, 400), 19)], True, id="a longer request is ahead"),
-        pytest.param([reply(0, 410)], [(reply(1, 400), 19)], True, id="a neighbour's request waits for room"),
-        pytest.param([reply(0, 410)], [(reply(1, 400), 5)], False, id="that request has given up"),
+        pytest.param([reply(0, 410)], [(reply(0, 500), 19)], True, id="a longer request is ahead"),
+        pytest.param([reply(0, 410)], [(reply(1, 500), 19)], True, id="a neighbour's request waits for room"),
+        pytest.param([reply(0, 410)], [(reply(1, 500), 5)], False, id="that request has given up"),
+        pytest.param([reply(0, 410)], [(reply(0, 400), 19)], False, id="the longer request would have fitted"),
+        pytest.param([], [(reply(0, 400), 18), (reply(1, 410), 19)], False, id="every cache is empty"),
     ],
 )
 def test_a_request_of_a_hundred_tokens_is_refused(admitted, refused, needed):

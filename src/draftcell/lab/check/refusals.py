@@ -48,6 +48,8 @@ class Refusals:
         crowded = False
         if self._cache and "cache" in reason:
             crowded = self._text_with(reply) + self._ahead_of(reply, t) > CACHE_PART * self._cache
+        if crowded:  # a needless refusal excuses no other
+            self._join_line(reply, t)
         if crowded or shedding:
             self.needed_s.append((reply.cell, t))
 
@@ -67,14 +69,22 @@ class Refusals:
     def _ahead_of(self, reply: Reply, t: float) -> int:
         """The room that may be kept for a longer request of its own home, and for a request of another.
 
-        Without that, short requests would keep a long one out for good. The reply takes its own place in line.
+        Without that, short requests would keep a long one out for good.
         """
-        home, size = self._homes[reply.cell], _own_tokens(reply) + sum(map(self._shared_tokens, reply.shared))
-        waiting = {each: tokens for each, (tokens, until) in self._in_line.items() if t < until}
-        own = waiting.pop(home, 0)
-        if size >= own:
-            self._in_line[home], own = (size, t + IN_LINE_S), 0
-        return own + max(waiting.values(), default=0)
+        waiting = self._waiting(t)
+        own = waiting.pop(self._homes[reply.cell], 0)
+        return own * (own > self._size(reply)) + max(waiting.values(), default=0)
+
+    def _join_line(self, reply: Reply, t: float) -> None:
+        home, size = self._homes[reply.cell], self._size(reply)
+        if size >= self._waiting(t).get(home, 0):
+            self._in_line[home] = size, t + IN_LINE_S
+
+    def _waiting(self, t: float) -> dict[int, int]:
+        return {home: tokens for home, (tokens, until) in self._in_line.items() if t < until}
+
+    def _size(self, reply: Reply) -> int:
+        return _own_tokens(reply) + sum(map(self._shared_tokens, reply.shared))
 
     def _shared_tokens(self, name: str) -> int:
         return -(-self._scenario.prefix_bytes.get(name, self._scenario.notice_bytes or 0) // TOKEN_BYTES)
