@@ -27,8 +27,9 @@ def test_the_old_station_keeps_turns_for_the_riders_that_it_still_checks(cache):
     sim.run_for(8)
     guests = sim.primary(1).node.cells[1].service.scheduler.placement.away
     sim.conclude()
-    assert guests > 20
-    assert len({row["phone"] for row in events(sim, "admit", 8)}) + guests <= 44
+    admitted = len({row["phone"] for row in events(sim, "admit", 8)})
+    assert guests > 20 and admitted + guests <= 44
+    assert admitted < 15 or not cache  # prefill leaves fewer seats
 
 
 @pytest.mark.parametrize("cache", [{}, CACHE], ids=["no cache", "cache"])
