@@ -1,3 +1,4 @@
+import asyncio
 import gc
 import os
 
@@ -23,6 +24,12 @@ settings.load_profile("repeatable")
 
 def pytest_collection_finish():
     gc.freeze()
+
+
+@pytest.fixture(scope="module")
+def runner():
+    with asyncio.Runner() as runner:
+        yield runner
 
 
 @pytest.fixture(autouse=True)

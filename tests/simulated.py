@@ -118,6 +118,15 @@ def tokens_s(sim, phones, for_s=5):
     return sum(len(row["tokens"]) for row in events(sim, "ack", since_s) if row["phone"] in phones) / for_s
 
 
+def read_and_leave(sim, request, name="probe"):
+    probe = Probe(sim, name=name)
+    probe.ask(request)
+    probe.finish()
+    probe.send(wire.Leave())
+    sim.run_for(0.1)
+    return probe
+
+
 def stored(sim, request):
     """What cell 0's primary holds of a probe's reply, or None."""
     sessions = {row.session: row.tokens for row in sim.primary().node.stored(0)}

@@ -1,5 +1,3 @@
-import asyncio
-
 import pytest
 from model_tools import SMOL, Bench, need_models, save_tiny_model
 
@@ -13,12 +11,6 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_setup(item):
     if item.get_closest_marker("models"):
         need_models()
-
-
-@pytest.fixture(scope="module")
-def runner():
-    with asyncio.Runner() as runner:
-        yield runner
 
 
 @pytest.fixture(scope="session")

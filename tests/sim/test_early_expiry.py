@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import Probe, running, stored
+from simulated import read_and_leave, running, stored
 
 from draftcell.protocol import phone as wire
 
@@ -11,11 +11,8 @@ SHORT = wire.Request("And the first train?", 1, 3)
 
 def with_a_finished_reply():
     sim = running(1, retention_s=15)
-    probe = Probe(sim)
-    probe.ask(SHORT)
-    probe.finish()
-    probe.send(wire.Leave())
-    sim.run_for(0.5)
+    read_and_leave(sim, SHORT)
+    sim.run_for(0.4)
     return sim
 
 

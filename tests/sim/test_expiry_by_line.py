@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 from msgspec.structs import replace
-from simulated import Probe, running
+from simulated import Probe, read_and_leave, running
 
 from draftcell.protocol import phone as wire
 from draftcell.protocol.peer import Head
@@ -19,11 +19,7 @@ RETENTION_S = 90
 
 
 def ask_and_leave(sim, request=SHORT, name="probe"):
-    probe = Probe(sim, name=name)
-    probe.ask(request)
-    probe.finish()
-    probe.send(wire.Leave())
-    sim.run_for(0.1)
+    probe = read_and_leave(sim, request, name)
     probe.link.close()
 
 

@@ -4,7 +4,7 @@ import itertools
 
 import msgspec
 import pytest
-from simulated import LONG, Probe, events, running
+from simulated import LONG, Probe, events, read_and_leave, running
 
 from draftcell.engine.acks import GATHER_S
 from draftcell.engine.limits import Limit
@@ -28,12 +28,7 @@ def everywhere(sim, **query):
 
 
 def answered(sim, request=SHORT, name="probe"):
-    probe = Probe(sim, name=name)
-    probe.ask(request)
-    probe.finish()
-    probe.send(wire.Leave())
-    sim.run_for(0.1)
-    return probe
+    return read_and_leave(sim, request, name)
 
 
 def full_cell():

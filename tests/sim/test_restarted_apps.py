@@ -3,10 +3,10 @@
 import pytest
 from client.scripted import Storage
 from msgspec.structs import replace
-from sim.test_forgotten_epoch import set_dates
 from sim.test_moves_between_cells import fleet
-from sim.test_scripted_histories import SESSION, History
+from sim.test_scripted_histories import SESSION
 from sim.test_trails import backup, restore, visit
+from sim.test_two_histories import with_a_forgotten_text
 from simulated import LONG, flowing
 from simulated import fleet as with_caches
 
@@ -65,15 +65,8 @@ def test_at_a_cell_that_took_a_short_copy_in_a_move_that_restored_disks_forgot(s
 
 
 def test_when_wrong_dates_favour_a_forgotten_copy_of_another_text(storage):
-    history = History(servers=3)
-    sim, records = history.sim, dict(history.sim.store.values)
-    set_dates(sim, True)
-    history.recover()
-    history.ask(2)
-    history.stop(*sim.machines)
-    sim.store.restore(records)
-    set_dates(sim, False)
-    history.recover(without="s2", folders={"s0": {}, "s1": {}})
+    history = with_a_forgotten_text(wrong_dates=True)
+    sim = history.sim
     shown = App(sim, 0, storage).read_and_exit(2)
     if shown[: len(history.text)] == history.text[: len(shown)]:
         pytest.fail("the two texts agree")

@@ -83,18 +83,24 @@ def test_a_side_that_slept_through_a_takeover_and_a_restore_does_not_serve():
     assert leaders(sim) == ["s2"]
 
 
-def with_two_texts(wrong_dates):
-    """Returns the history, and the text that was shown before the restore."""
+def with_a_forgotten_text(wrong_dates):
+    """Only s2 has it, and the others have gone on without s2."""
     history = History(servers=3)
     sim, records = history.sim, dict(history.sim.store.values)
     set_dates(sim, wrong_dates)
     history.recover()
     history.ask(2)
-    first = history.text
     history.stop(*sim.machines)
     sim.store.restore(records)
     set_dates(sim, False)
     history.recover(without="s2", folders={"s0": {}, "s1": {}})
+    return history
+
+
+def with_two_texts(wrong_dates):
+    """Returns the history, and the text that was shown before the restore."""
+    history = with_a_forgotten_text(wrong_dates)
+    first = history.text
     history.ask_again(2)
     assert first[: len(history.text)] != history.text[: len(first)]
     return history, first

@@ -1,5 +1,3 @@
-import asyncio
-
 import pytest
 from model_tools import need_models, save_tiny_model
 from vllm_tools import need_vllm
@@ -10,12 +8,6 @@ def pytest_runtest_setup(item):
     need_models()
     if item.get_closest_marker("vllm"):
         need_vllm()
-
-
-@pytest.fixture(scope="module")
-def runner():
-    with asyncio.Runner() as runner:
-        yield runner
 
 
 @pytest.fixture(scope="session")
