@@ -42,7 +42,7 @@ The judge now reads whether a server has received an erasure. That can only make
 ## The cache
 
 The 45% stood for the half that a cell may keep for its neighbours. But the sum already had the neighbours' text, so that room counted twice, and it counted when there was no neighbour. A shared prefix also counted once for each reply.
-What a cell may really keep for text that is not there is the room for a refused request: one of its own that is longer, and one of a neighbour's. The history shows those, so they now count at their size, for the 12 s in which their riders may return.
+What a cell may really keep for text that is not there is the room for a refused request: one of its own that is longer, and one of a neighbour's. The history shows those, so they now count at their size, for the 12 s in which their riders may return. A review added that such a request's own refusal must have been needed.
 A reply now counts at its `max_tokens`, as it does for the cell, where one that the checker knew to end early counted for less.
 
 I expected tests to lean on the wide excuse. Of 560 simulated tests with caches or packaged scenarios, only `test_three_stations_do_not_each_admit_one` needs any excuse for a dark cell, and the narrow one covers it. `tests/checker/test_needed_refusals.py` has a case on each side of every term.

@@ -524,3 +524,53 @@ Each of these changed a test that was new in this release.
 | 0bea82ba | Requests are counted on time, and not riders. |
 | 305c9aa2 | Unread files are tested on a home, a standby and a spare, where a home and a standby had been tested in two sizes of fleet. |
 | 14f3d869, 64ffc423, d3d12614 | A gateway on vLLM must make a tool call, `measure` has new words, and a fixture does without `monkeypatch`. |
+
+## From fe7c5637 to c83a58ba
+
+Every change to an existing test, to `lab/check` and to the simulator's judge was read, apart from its writing. Renames, new tests and the vectors were left out.
+Twelve changed tests were also run in their old form on the new code, once each. Nine of them fail there, and one that was expected to fail passes. The tests that need vLLM, Ansible or Node were only read.
+
+### Easier, and now as strict again
+
+| Commit | What had become easier | Now |
+| --- | --- | --- |
+| 4b5f58b7 | The checker is mostly stricter, but any refused request counted as text in line. So three refusals excused a dark cell although every cache was empty, which the old rule did not. | A request counts only if its own refusal was needed. The one simulated test that is known to need the excuse still passes. No storm was run with the narrower rule. |
+| 47b5989f | The old station's newcomers and guests had to fit 44 seats, where the newcomers had been fewer than 15. With caches that hid a planted fault: a station that does not count its guests admits 18 and passed. | With caches the 15 is back, and 9 are admitted. Without them the new form catches that fault. |
+| c32d1410, 8bbed455 | Three tests of waits moved to `fifo` or `verifier-only`: a long catch-up, a site's cut, and the reserve that stands in. Their limits stayed, but nothing held the default policy to them. | They run the default with the old limits, for readers who have no text in hand. Each has a second case with gathered acks. |
+| c32d1410 | The tails of two dead primaries moved to `verifier-only`, since gathered tokens "could pass for a tail". That reason was wrong. The rider's last 0.15 s now showed her nothing new, so a dead primary's tail only continued her text, and was rightly kept. | It runs the default, she reads until she has new text, and a recovery may add no token at all. A planted rule that the longer copy wins fails it. |
+| 47b5989f | The drain among crowded caches no longer ran with `losses = 2`. Its check that a newcomer is admitted stood behind an assertion that is expected to fail, so it never ran. | That case is back, with its newcomer. |
+| 02dea5e9 | A primary no longer restarted at the same moment as the store. | Both orders run. In the race, only the check of whether there is a doubt is left out. |
+
+### Easier, and still so
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 47b5989f, 2f2ac956 | That a crowded drain refuses nobody, and that an heir refuses none of its own riders, are expected failures. So is the starved hub at its old cost. | These are regressions, and each is an open bug. The drain now fails with `losses = 2` as well, where 30 riders are refused. Nothing bounds how many the drain refuses. |
+| c32d1410, 8bbed455 | With text in hand, a site's cut may cost 0.5 s and a catch-up 0.25 s, for 0.3 and 0.2 s. The runs gave 0.37 and 0.24 s. | Intended: acks are gathered for up to 0.2 s longer. |
+| 8bbed455 | Two tests forbid a swap that lands late. | In the test of notices, that swap only spares the cell its doubt. In the test of a restored store it is a harder history: the cut-off primary's swap unlists both others, and nobody serves in the next 20 s. No script now restores the store after that. |
+| c32d1410 | A seed with a deaf primary must now pass. | That is stricter in form, but nothing was mended. The run only shifted, so no test shows that bug any more. It had also left the known issues, and is back there. |
+| 47b5989f | `helper-lost` sets `losses = 2`. | It has two overlapping losses, so that is the right setting. But it no longer measures the default. |
+| 47b5989f | The crowd that staff must pass waits over 3 s, for 4 s. It waits 3.9 s. | Justified. It only shows that there is a crowd, and staff keep their 1.5 s. |
+| 1ec407f5 | The judge excuses a listed site disk that is itself in doubt. | Justified. No product code or promise changed with it, and it has a planted fault on each side. |
+| 658f49ed | The lab probes its own lateness every 97 ms, for 10 ms. | The test is the same in proportion. But a stall of under 0.1 s can now be missed, so the greatest lateness cannot be compared with earlier runs. |
+| c32d1410 | A script's rider may be sent her reply again from its start. A count of refusals has 0.2 s to agree. | Harmless. The repeated tokens must be the same, and so must the count. |
+| 2d7d05fd | A busy station's phones swing by 17, for 50, and still make no crowd. | It follows the new rule, that any rise of over 20 is a crowd. |
+
+### As strict, or stricter
+
+| Commit | Change |
+| --- | --- |
+| 35dffa82 | The judge owes many more later replies, and each new rule has a planted fault. Two corners are wider: a request that names a circle's erasures, and one that another cell was asked for and never took. |
+| 4437bc15 | The allowance is still 0.06 s. It now follows `GATHER_S`, so raising that would ease the test unseen. |
+| 57791ea8 | A lock makes each thread's step a moment of a kill, where steps used to slip by while a copy was made. |
+| eb076423, 33a66bea, 8bbed455, f2e643c9 | Expected failures must now pass. The new one in eb076423 is a harder case. |
+| c32d1410, 8bbed455 | A calm server may tick under 25 times in 2 s, for 60. The tests of runs keep their limits. An expected failure holds the store back, so that it still reaches its moment. |
+| b4c477e2, 1bdca4e5 | More cases, with the same limits. |
+| e0f8649d, 3a2bbf82, b0cd18fe, 1980b317, c83a58ba | Another message, module or helper, and one expected value that follows its commit. |
+
+### Titles, and checkers beside their promises
+
+No commit changed a checker together with the promise that it checks. The manual's sentence on the cache's excuse followed in 0abc25f0.
+
+c32d1410 and 8bbed455 say that they change tests, but each also changes a dozen or more source files, and their messages leave out some of those changes.
+Two titles do not say that an existing test changed: 9d082c7c and 8293dec1. Each changed only a helper or a probe, and no assertion.
