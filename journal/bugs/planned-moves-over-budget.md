@@ -181,4 +181,4 @@ The gap now has 100 visits for each rider, which also allows for the phone's own
 
 A fixer of the pool saw late returns to such a home in `chaos`, at d6230576: 3.95 s in the `third` fleet of seed 77001315, and 2.4 s in the `hub` of 60005946. They were not traced, and are open.
 
-At 44cbeef1 the first passes, and the second waits 2.14 s. A test in `tests/sim/test_open_seeds.py` is expected to fail. Time ran out before any fix was tried.
+At 44cbeef1 the first passed, and the second waited 2.14 s. Both pass since c32d1410 changed when servers wake, and `tests/sim/test_open_seeds.py` now runs them as a plain test. No fix was aimed at them, so the cause may remain.

@@ -5,6 +5,7 @@ import re
 import resource
 import secrets
 import signal
+import socket
 import time
 from contextlib import ExitStack, suppress
 
@@ -19,7 +20,7 @@ from real_fleet import front_of, real_fleet, riders, until
 
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.protocol.phone import VERSION, Ask, Hello, Request
-from draftcell.settings import CellSettings, ModelSettings, save_fleet
+from draftcell.settings import CellSettings, ModelSettings, ModerationSettings, RuleSettings, save_fleet
 
 pytestmark = pytest.mark.cluster
 SCRAPE_S = 15
@@ -107,6 +108,19 @@ def test_one_restart_in_a_fleet_of_eight_raises_no_alert_and_four_raise_two(tmp_
         assert recording.judge() == RESTARTS
 
 
+def test_a_moderation_service_that_fails_raises_its_alert(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        service = ModerationSettings(url=f"http://127.0.0.1:{silent.getsockname()[1]}/v1/moderations", timeout_s=0.2)
+        with real_fleet(tmp_path, rules=RuleSettings(moderation=service)) as fleet, phone_link(fleet, "ada") as link:
+            recording = Recording(fleet)
+            recording.hold(1)
+            recording.none_so_far()
+            link.say(Ask(1, Request("Trains?", 0, 5)))
+            recording.wait_for('draftcell_concern{cause="moderation"')
+            recording.hold(2, "ModerationDown")
+            assert recording.judge() == {"ModerationDown"}
+
+
 def test_each_other_alert_fires_on_its_trouble(tmp_path):
     authority, slow = trustme.CA(), ModelSettings(max_batch=1, fixed_ms=300)
     with real_fleet(tmp_path, secure=True, model=slow) as fleet, ExitStack() as links:
@@ -178,7 +192,7 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         recording.wait_for('draftcell_concern{cause="handover"')
         recording.wait_for("draftcell_shaper_silence_seconds", 10)
         recording.hold(11, "ShaperSilent", "CannotMove")
-        assert recording.judge() == ALERTS - RESTARTS
+        assert recording.judge() == ALERTS - RESTARTS - {"ModerationDown"}
 
 
 def test_the_alert_for_late_requests_names_the_limit_that_held_them_most(tmp_path):
