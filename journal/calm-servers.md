@@ -49,6 +49,11 @@ These counts are for a whole fleet in each second, in the simulator. The small s
 - **Queueing a recovery's next batch early** on a late process (7db3409d). The heirs' verifiers were 93% busy with it or without.
 - **Letting a helper decline a newcomer who would take claimed room** made two cells admit a long reply each. It was not committed.
 
+## A trade that was not taken
+
+**Spacing the writes of a cell whose phones draft** (5b84bb39). With at least 80 ms between them, simulated `uneven-line` made 183 writes a second where it had made 296, and gave 10,088 tokens/s where it had given 10,248.
+Writes are about a third of its CPU, so that should save an eighth of it, for 1.6% of the goodput. The goodput was not to fall, so it was left out.
+
 ## What is left
 
 A helper's answer for each loan is still handled by itself, with several NumPy calls. The shaper gets over four messages for each ask. A phone that drafts needs each ack at once, so `uneven-line` still writes after every batch. No native code has been tried.

@@ -52,3 +52,19 @@ The forecast still supposes the loss of the two helpers with the most cold text,
 ## At a surge's peak
 
 In a shortened `push-alert`, simulated, a kill of one verifier at the peak gave a longest wait of 1.32 s, and a pause gave 1.68 s.
+
+## A trickle while the room is won back
+
+In `hub-lost`, up to seven of the nine cells gave no newcomer a token for over 15 s after the crash. Our own checker excused that, since each cell was shedding riders. The riders would not.
+
+At an eighth of the size, in the simulator, all nine were dark for the whole outage of 20 s. The surviving hub prefilled nothing and ran down to 65% busy, while the three weak verifiers spent nearly all of their time on copies of its text.
+The forecast was right: the hub's loss would not have fitted. But refusing everybody wins the room back hardly sooner than refusing most.
+
+So a cell that has been shut for 4 s after a loss lets one newcomer in for every four replies that end (`engine/lending/trickle.py`). She skips the forecast and the neighbours' claims on the cache, but not the seats, the turns or the cache itself.
+No cell was then dark in that simulation. In the smaller fleet of its test, the longest dark spells fell from 13.9 and 12.5 s to 7.8 and 2.9 s. A second loss after 22 s resumed in 3.3 s, against 3.8 s, and one after 40 s in 3.9 s, against 2.9 s.
+
+This does little for goodput. While one strong verifier must be ready to be replaced by three weak ones, their prefill bounds the whole pool.
+
+## Guests in an overload
+
+A station with no verifier starts about half as many riders on time as one that has its own, when all are overloaded. Counting a recovery's checks at the rate of its due turns, and leaving held newcomers out of a verifier's sessions, each gained too little to tell from noise.

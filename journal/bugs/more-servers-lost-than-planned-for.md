@@ -25,3 +25,10 @@ A cell that must outlive all of its helpers can count on none, which is what `le
 One first token in a hundred took over 30 s, against 0.8 s. The manual promises the times for two lost servers, so this was not made the rule.
 
 A drain counts as one loss. With a primary and a standby lost during it, a pool of five whose caches are crowded can be late too.
+
+## A second loss before the room is won back
+
+A pool that loses one of two strong verifiers leaves the other with far more text than the weak ones could prefill in 5 s. Only replies that end, and copies, bring that down.
+In the fleet of `tests/sim/test_trickle.py`, a loss of the heir 8 s after the first made riders wait for over 8.7 s. One after 22 s gave 3.3 s. That is so with [the trickle](../room-for-one-loss.md#a-trickle-while-the-room-is-won-back) or without it.
+
+No admission could prevent this short of `losses = 2`, since the text was admitted before the first loss. `test_replies_resume_in_time_if_the_heir_is_lost_before_that` is expected to fail.

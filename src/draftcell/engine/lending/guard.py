@@ -13,11 +13,13 @@ from draftcell.engine.lending.home_line import HomeLine
 from draftcell.engine.lending.intake import Intake
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.lending.survey import Survey
+from draftcell.engine.lending.trickle import Trickle
 from draftcell.engine.limits import Limit
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
 from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHORT_PART, SHUT_HOSTING_S, failover_s
+from draftcell.pool.line import LINE_S
 from draftcell.pool.plan import Plan, make_plan
 from draftcell.pool.risks import Risk, copied, failover_time_s, guest_budgets
 from draftcell.pool.room import Room, Text
@@ -58,7 +60,8 @@ class Guard:
         self._cell = cell
         self._intake = intake
         self._line = HomeLine(intake)
-        placement.home_line = self._line.backlog
+        self._trickle = Trickle()
+        placement.home_line, placement.kept_home = self._line.backlog, self._trickle.passes
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
@@ -105,9 +108,15 @@ class Guard:
     def line(self, engine: int, now: float) -> Backlog:
         """The least that a new session of that engine would find ahead of it."""
         placement = self._placement
-        if not placement.prefill.needed or (self._too_slow and not placement.texts):
+        if not placement.prefill.needed or (self._too_slow and not placement.texts) or self._trickles(engine, now):
             return Backlog()
         return placement.shortest_line(engine, now)
+
+    def _trickles(self, engine: int, now: float) -> bool:
+        """Such a newcomer starts at home, so this verifier must have the turns for her."""
+        placement = self._placement
+        usable = engine == placement.prefill.engine and not placement.own.leaving
+        return self._trickle.is_open(now) and usable and not placement.full()
 
     def resuming(self, now: float) -> bool:
         """A session that resumes has found no room, so the next room is for it."""
@@ -149,7 +158,31 @@ class Guard:
             return None
         if new and self.resuming(now):
             return Limit.RESUMES
-        text, most, staying = prefill.cache.open(session, request), self._room - sum(self._sent), []
+        text = prefill.cache.open(session, request)
+        if not (new and self._trickles(engine, now)):
+            limit = self._lacks_room(text, now, new, engine)
+        elif self._takes_pass(text, now):
+            limit = None
+        elif placement.shortest_line(engine, now).wait_s > LINE_S:  # which the door has left unchecked
+            limit = Limit.FAILOVER
+        else:
+            limit = self._lacks_room(text, now, new, engine)
+        prefill.close(text, now)
+        self._held_at = self._held_at if limit is None else now
+        if limit is not None and not new:
+            self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
+        return limit
+
+    def _takes_pass(self, text: CachedText, now: float) -> bool:
+        """She may have the cache that other cells have claimed for the next loss, but none that is kept for resumes."""
+        budget = self._placement.prefill.budget
+        if budget.most(text) > budget.room - budget.kept:
+            return False
+        return self._trickle.take(text.entry.key, text.own_tokens, now) and budget.admits(text, False, inf, now)
+
+    def _lacks_room(self, text: CachedText, now: float, new: bool, engine: int) -> Limit | None:
+        placement, prefill = self._placement, self._placement.prefill
+        most, staying = self._room - sum(self._sent), []
         if self._latest is not None:
             survey, plan = self._latest
             staying = list(compress(survey.helpers, survey.pool.staying[1:]))
@@ -171,13 +204,9 @@ class Guard:
             fits = prefill.budget.admits(text, new, most, now, since=inf if placement.texts else self._admitted_at)
             fits = fits or (not new and placement.find_refuge(text, staying))
         if fits and new:
-            self._spend(session, text, room, now)
+            self._spend(text.entry.key, text, room, now)
             if helper is None:
                 self._line.joined(text)
-        prefill.close(text, now)
-        self._held_at = self._held_at if fits else now
-        if not (fits or new):
-            self._resuming_until = now + PROMISED_WAIT_S  # the next room is for that session
         return None if fits else limit
 
     def _room_with(self, text: CachedText, helper: Helper | None) -> Room | None:
@@ -252,6 +281,10 @@ class Guard:
         if self._helpers.hurried or placement.homeless or not placement.cached(seat) or self._latest is None:
             return False
         (survey, plan), text, at_home = self._latest, placement.texts[seat], bool(placement.ready[seat])
+        if text.entry.key in self._trickle.passes:
+            placement.unadmitted[seat] = False
+            self._trickle.started(text.entry.key, now)
+            return True
         if (since := self._unsure.get(text.entry.key)) is not None:
             answered = all(helper.stock_since >= since for helper in survey.helpers)
             self._helpers.changed |= answered and now > self._reviewed_at + QUICK_POLL_S
@@ -284,6 +317,7 @@ class Guard:
         budget.started = self._started = budget.started + at_home
         plan.lost, plan.with_standby, self._held_at = plan.lost | lost, both, held_at
         self._admitted_at = now
+        self._trickle.started(text.entry.key, now)
         if at_home:
             self._line.started(text, cold, now)
         return True
@@ -406,6 +440,8 @@ class Guard:
         self._too_slow = idle and one_more.lag_s > MARGIN * self.most_s
         self._admitted_at = min(self._admitted_at, now)
         text = int(pool.whole[pool.admitted].sum())
+        spent = around.losses == 1 and self._helpers.lately_short(now)
+        self._trickle.review(spent, self._admitted(), text, placement.seats, now)
         if not text or (plan.failover.heirs.any() and text <= self._room) or self.inheritable_at == inf:
             self.inheritable_at = now
         if not plan.move.heirs.any():

@@ -176,6 +176,7 @@ class Helpers:
         self.planned = False  # see `Warm`
         self.batch_s = 0.0  # likewise
         self._recovering_until = context.clock.time() + PROMISED_RESUME_S * (epoch > 1)
+        self._took_over_at = context.clock.time() if epoch > 1 else -inf
         self._all_polled_at = -inf
         self._context = context
         self._polls = epoch << 32
@@ -196,6 +197,11 @@ class Helpers:
         """The verifiers that have stopped without a drain, while the room that was kept for that may be spent."""
         stopped = ((helper.name, helper.worked) for helper in self._followed.values() if not helper.up)
         return [(name, worked[1]) for name, worked in stopped if worked and now < worked[0] + SPENT_S]
+
+    def lately_short(self, now: float) -> bool:
+        """Whether there is such a verifier. A new primary never heard from the one whose cell it has taken over."""
+        unheard = any(helper.stock_since == -inf for helper in self._followed.values())
+        return bool(self.lately_lost(now)) or (unheard and now < self._took_over_at + SPENT_S)
 
     def seek(self, names: list[str], now: float) -> None:
         """Follow these too, for their engines."""

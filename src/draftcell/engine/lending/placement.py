@@ -96,6 +96,7 @@ class Placement:
         self.most_at_home = inf  # texts that this verifier has turns for, beside those of other cells
         self.full: Callable[[], bool] = bool  # any further seat is one that a helper gives
         self.home_line: Callable[[float], Backlog] = lambda now: Backlog()  # that a newcomer would find at home
+        self.kept_home: Container[bytes] = ()  # newcomers that no helper is asked to take
         self.declined: dict[int, Backlog] = {}  # the seats of newcomers whom no verifier would take, and why
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.prefill, self.me = prefill, helpers.me
@@ -178,7 +179,8 @@ class Placement:
         helper = self._refuges.pop(text.entry.key, None)
         if new:
             cached_here = not (text.own_missing() or self.foreign[seat])
-            helper = None if cached_here else self.destination(text, int(self.engines[seat]), now)
+            stays = cached_here or text.entry.key in self.kept_home
+            helper = None if stays else self.destination(text, int(self.engines[seat]), now)
         was = self.cached_at.get(text.entry.key, Cached())
         kept_away = self.foreign[seat] or was.stays or (was.host and self.at_home > self.most_at_home)
         if helper is not None:
