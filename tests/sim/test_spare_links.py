@@ -91,3 +91,12 @@ def test_riders_who_have_put_their_spare_links_off_ride_out_a_fault(kind):
 def test_a_large_crowd_puts_no_spare_link_off(monkeypatch):
     monkeypatch.setattr("draftcell.cell.spares.MOST_PHONES", 3)
     assert spare_links(running(PASSING, max_batch=64, fixed_ms=30, for_s=12))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short-stays-hold-up-a-move.md")
+def test_a_cell_whose_riders_leave_before_they_open_spares_is_drained_without_being_forced():
+    sim = running(PASSING | {"count": 360, "join_s": [0, 18], "reply_tokens": 30}, max_batch=64, fixed_ms=30, for_s=3)
+    old = sim.primary()
+    sim.faults.inject("drain")
+    sim.run_for(12)
+    assert sim.primary() is not old
