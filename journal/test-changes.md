@@ -574,3 +574,12 @@ No commit changed a checker together with the promise that it checks. The manual
 
 c32d1410 and 8bbed455 say that they change tests, but each also changes a dozen or more source files, and their messages leave out some of those changes.
 Two titles do not say that an existing test changed: 9d082c7c and 8293dec1. Each changed only a helper or a probe, and no assertion.
+
+## 63f7e2ba
+
+A tester who wrote neither change read both, and ran the new test of the alert, which passed.
+
+| Change | Verdict |
+| --- | --- |
+| The test of all other alerts leaves out `ModerationDown`, which has a test of its own. | As strict. That test fires it on real servers, after a quiet spell, and allows no other alert. Every alert is still fired by some test. |
+| Two seeds with a slow home must now pass. | Stricter in form, but nothing was mended, so those seeds no longer show that bug. Its file says so, and it is still among the known issues. |
