@@ -7,6 +7,8 @@ A log line would have been simple. But a rider's name with a station and a time 
 
 Each process keeps its records in memory (`logbook/`). An erasure reaches them through the listener that already drops sessions, so it holds on a standby, a former primary, and a paused server once that wakes. A server that was down has none.
 
+A tester of saved state found one record that outlived its user's erasure. A resume names no user, and a cell that lacks the session and gives it no seat never learns who she is. Now any erasure takes such a record, and a resume that is still waiting loses its id until it is seated. That costs other riders the records of their failed moves. Blanking the id of a closed record would have kept those, but changes its span's id. Putting the user in `Resume` would not cover gateways of 0.6.0.
+
 Considered and not built:
 
 | Design | It would give | Why not |

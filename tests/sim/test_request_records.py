@@ -157,6 +157,27 @@ def test_an_erasure_takes_the_records_of_a_rider_who_has_no_session():
     assert [record.denials for record in everywhere(sim, rider="probe")] == [{"the token has expired": 1}]
 
 
+@pytest.mark.parametrize("state", ["failed", "waiting"])
+def test_an_erasure_leaves_no_id_of_a_users_reply_where_its_resume_got_no_seat(state):
+    sim = running(1, 1, servers=4)
+    for_ada = msgspec.structs.replace(SHORT, circle=wire.Circle(bytes(16), user=owner("ada")))
+    answered(sim, for_ada, "gateway")
+    answered(sim, name="gateway")
+    hers, other = wire.session_id("gateway", for_ada), wire.session_id("gateway", SHORT)
+    probe = Probe(sim, cell=1, name="gateway")
+    if state == "waiting":
+        sim.faults.inject("pause", sim.primary(0))
+    probe.send(wire.Resume(1, hers, 3000, from_cell=0))
+    sim.run_for(0.2)
+    assert [record.outcome for record in records(sim.primary(1), id=hers.hex()) if record.cell == 1] == [state]
+    sim.erasures.begin("gateway")
+    erasing(sim.primary(1).node, owner("ada") + bytes(8))
+    assert records(sim.primary(1), id=hers.hex()) == []
+    sim.run_for(1)
+    assert records(sim.primary(1), id=hers.hex()) == []
+    assert len(everywhere(sim, id=other.hex())) == 1
+
+
 def test_records_leave_memory_after_the_retention():
     sim = running({"count": 1, "reply_tokens": 3000}, retention_s=15)
     answered(sim)

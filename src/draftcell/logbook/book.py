@@ -29,6 +29,11 @@ class Filed(Struct, gc=False):
     user: bytes | None
     ended_at: float  # by this process's steady clock
     filed_at: float  # infinite while the request is under way
+    user_unknown: bool = False  # it resumed a session that this server did not have, so it may be any user's
+
+    def goes_with(self, owners: Collection[bytes]) -> bool:
+        """Whether an erasure of those owners takes it."""
+        return self.user_unknown or self.rider in owners or self.user in owners
 
 
 class Source(Protocol):
@@ -91,7 +96,7 @@ class Logbook:
         for source in self.sources:
             source.erase(owners)
         for shelf in self._shelves():
-            kept = [filed for filed in shelf if filed.rider not in owners and filed.user not in owners]
+            kept = [filed for filed in shelf if not filed.goes_with(owners)]
             if len(kept) < len(shelf):
                 shelf.clear()
                 shelf.extend(kept)

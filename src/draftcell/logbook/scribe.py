@@ -42,6 +42,7 @@ class Page:
     asked_at: float
     heard_at: float  # when the phone last asked, or was answered
     id: bytes = b""
+    user_unknown: bool = False  # a resume names no user, so only its session can tell
     seat: int | None = None
     session: Session | None = None  # while it has the seat
     has_turns: bool = False  # or else the meter's figures for its seat are another reply's
@@ -101,6 +102,8 @@ class Scribe:
         session = self._sessions.get(resume.session)
         if session is not None and session.head.phone == page.record.rider:
             page.user = session.head.request.user
+        else:
+            page.user_unknown = True
 
     def named(self, link: object, session: bytes) -> None:
         if (page := self._by_link.get(link)) is not None:
@@ -155,6 +158,7 @@ class Scribe:
         page = self._by_link.get(link)
         if page is not None and page.seat is None:
             page.seat, page.session, page.id, page.user = seat, session, session.id, session.head.request.user
+            page.user_unknown = False
             self._by_seat[seat] = page
             if page.record.seat_ms is None:
                 page.record.seat_ms = _ms(now - page.asked_at)
@@ -213,9 +217,12 @@ class Scribe:
             self._close(page, "left", now)
 
     def erase(self, owners: Collection[bytes]) -> None:
+        """A resume that may be theirs loses its id, which is all that ties it to a user. A seat gives that back."""
         for page in self._pages():
             if page.rider in owners or page.user in owners:
                 self._forget(page)
+            elif page.user_unknown:
+                page.id = b""
 
     def _pages(self) -> list[Page]:
         return list(dict.fromkeys([*self._by_seat.values(), *self._by_link.values()]))
@@ -232,7 +239,7 @@ class Scribe:
     def _close(self, page: Page, how: Outcome, now: float) -> None:
         self._forget(page)
         ended_at = self._fill(page.record, page, how, now)
-        self._book.file(Filed(page.record, page.rider, page.user, ended_at, now))
+        self._book.file(Filed(page.record, page.rider, page.user, ended_at, now, page.user_unknown))
 
     def _fill(self, record: RequestRecord, page: Page, how: Outcome, now: float) -> float:
         """Complete the record as if its request ended now, for that reason. Returns when it really did end."""
