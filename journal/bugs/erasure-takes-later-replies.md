@@ -86,7 +86,22 @@ I had listed a reply that moved back to a cell among those that are taken. A scr
 More messages changed the order in which four simulated servers heard of an erasure, and an old test failed. Each server took a tenth off the age before it passed that on. So 92 s reached the primary as 67 s, and it took a reply of 72 s that two standbys spared.
 One tenth covers any mixture of clocks, since no two differ by more. It is now taken off once, where the ages are compared.
 
+## Many erasures in one cut
+
+A tester of saved state erased nine riders during one cut, and no later reply was spared. Each age is a call to etcd, so a server read none if one read brought over eight erasures. It took that for the filling of a new folder.
+
+| Option | Result |
+| --- | --- |
+| Always read every age | Not built. A new folder in a fleet of 100,000 erasures would cost 100,000 calls before its server could serve. |
+| Read only the ages of owners whose sessions this server has | Not built. It passes the erasures on, and others have other sessions. |
+| **A server that has once had all of the store's erasures reads every new one's age, 32 at a time** | Built. In the simulator, a later reply is spared among 3,000 erasures. |
+
+An erasure takes effect only once its age is read. So no further batch is begun after 1.8 s for one read, of which there are at most 32, and the rest count as having no age.
+A server that is starting reads one batch for each read, or none if the read brought more. That takes no more round trips than before.
+
 ## What is left
+
+A server that starts without many hundreds of the store's erasures passes them on with no age. If a cell that is still cut off hears of them that way, it takes their later replies. A test of that is expected to fail.
 
 An unfinished reply is still taken if its successor had missed a write, had restarted, or is in doubt of a second server. No argument shows that these cannot be mended: another standby may hold the whole text in memory, and could be asked for it.
 The promises [assume](../../docs/promises.md#what-is-assumed) that an erased name waits for `erase` to exit with 0, which rules out every case on this page.

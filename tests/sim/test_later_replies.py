@@ -3,14 +3,14 @@
 from types import SimpleNamespace
 
 import pytest
-from sim.test_erasures_spread import put
+from sim.test_erasures_spread import put, some
 from sim.test_expiry_by_line import QUIET, holders
 from simulated import LONG, Probe, running, stored, target
 
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
 from draftcell.sessions.births import KnownBirths
-from draftcell.sessions.erasures import Erasures, owner
+from draftcell.sessions.erasures import Erasures, owner, unpack
 
 ERASURE = owner("probe") + bytes(8)
 EARLIER, LATER = wire.Request("Where is my bag?", 1, 5), wire.Request("Where is the exit?", 2, 5)
@@ -323,3 +323,47 @@ def test_a_primary_that_hears_of_an_erasure_just_after_a_cut_leaves_no_short_cop
     sim.run_for(15)
     kept = stored(sim, LONG)
     assert kept is None or len(kept) >= len(probe.tokens())
+
+
+def erase_others_too(sim, count):
+    put(sim.store, packed := some(count))
+    sim.store.leases |= dict.fromkeys(unpack(packed), sim.world.now)
+
+
+@pytest.mark.parametrize("others", [500, 3000])
+def test_a_later_reply_is_spared_however_many_erasures_the_cut_hid(others):
+    sim, heal = erased_during_a_cut()
+    erase_others_too(sim, others)
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    heal()
+    sim.run_for(15)
+    assert len(sim.primary().node.erasures) == others + 1
+    assert holders(sim, EARLIER) == []
+    assert stored(sim, LATER) == shown and len(holders(sim, LATER)) >= 3
+
+
+UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
+
+
+@pytest.mark.parametrize("others", [500, pytest.param(3000, marks=UNDATED)])
+def test_a_later_reply_is_spared_although_a_restarted_server_hears_of_many_erasures_first(others):
+    sim, heal = erased_during_a_cut()
+    erase_others_too(sim, others)
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    sim.faults.inject("kill", sim.machines["s1"])()
+    for name in sim.machines.keys() - {"s1"}:
+        sim.store.cut_off(name)
+    heal()
+    sim.run_for(15)
+    assert holders(sim, EARLIER) == []
+    assert stored(sim, LATER) == shown
+
+
+def test_a_server_that_starts_without_very_many_erasures_reads_none_of_their_ages(monkeypatch):
+    sim, asked = running(QUIET, servers=4, for_s=4), []
+    monkeypatch.setattr(RecordClient, "read_ages", lambda client, erasures, done: asked.extend(erasures))
+    repair = sim.faults.inject("power_cut")
+    erase_others_too(sim, 5000)
+    repair()
+    sim.run_until(sim.serving, 10, "a recovery")
+    assert len(sim.primary().node.erasures) == 5000 and asked == []

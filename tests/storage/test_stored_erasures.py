@@ -5,6 +5,7 @@ import random
 import shutil
 import time
 from contextlib import asynccontextmanager
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -13,7 +14,8 @@ from storage.test_records import store
 from draftcell.disk import erasure_file
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.protocol.erasures import ERASURE_BYTES
-from draftcell.records.client import opened_for_command
+from draftcell.records import client as record_client
+from draftcell.records.client import AGES_AT_ONCE, CellRecords, opened_for_command
 from draftcell.sessions.erasures import Erasures, unpack, writes
 
 
@@ -55,6 +57,36 @@ def test_etcd_tells_an_erasures_age_and_never_overstates_it(tmp_path):
             assert await records.age_s(other) == 0
 
     uvloop.run(run())
+
+
+def ages_from(records, erasures):
+    records.read_ages(erasures, (answer := asyncio.get_running_loop().create_future()).set_result)
+    return answer
+
+
+def test_etcd_tells_the_ages_of_several_batches_of_erasures(tmp_path, monkeypatch):
+    async def run():
+        async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:
+            for erasure in (erasures := unpack(in_part(7, 2 * AGES_AT_ONCE + 1))):
+                await records.start_age(erasure)
+            await asyncio.sleep(2.1)
+            ages_s = await ages_from(connect().records, erasures)
+            assert list(ages_s) == erasures and min(ages_s.values()) >= 1
+
+    monkeypatch.setattr(record_client, "AGES_READ_FOR_S", 60.0)
+    uvloop.run(run())
+
+
+def test_a_slow_store_is_asked_for_one_batch_of_ages_and_holds_the_erasures_up_no_longer(monkeypatch):
+    async def slow_age_s(erasure):
+        return await asyncio.sleep(0.1, 7.0)
+
+    async def run():
+        return await ages_from(CellRecords(SimpleNamespace(age_s=slow_age_s)), erasures)
+
+    erasures = unpack(in_part(7, 3 * AGES_AT_ONCE))
+    monkeypatch.setattr(record_client, "AGES_READ_FOR_S", 0.05)
+    assert asyncio.run(run()) == dict.fromkeys(erasures[:AGES_AT_ONCE], 7.0)
 
 
 @asynccontextmanager

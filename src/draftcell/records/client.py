@@ -11,12 +11,14 @@ from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.records.binding import Binding
 from draftcell.records.identity import CheckedStore
 from draftcell.records.pacing import Lane
-from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
+from draftcell.records.store import TRY_FOR_S, Identity, OtherStoreError, Store, StoreError
 from draftcell.settings import RecordSettings
 
 T = TypeVar("T")
 
 SWAPS_AT_ONCE = 4
+AGES_AT_ONCE = 32
+AGES_READ_FOR_S = TRY_FOR_S  # so a batch that is not answered is the last
 
 
 class Read(NamedTuple):
@@ -78,8 +80,17 @@ class CellRecords:
         self._start(self._erasing, lambda: self._store.read_erasures(parts, self._expected()), done, failed)
 
     def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
+        """In batches, and for a limited time, since the erasures take effect only afterwards."""
+
         async def ask() -> dict[bytes, float]:
-            return dict(zip(erasures, await asyncio.gather(*map(self._store.age_s, erasures)), strict=True))
+            ages_s: dict[bytes, float] = {}
+            until = self._loop.time() + AGES_READ_FOR_S
+            for first in range(0, len(erasures), AGES_AT_ONCE):
+                batch = erasures[first : first + AGES_AT_ONCE]
+                ages_s.update(zip(batch, await asyncio.gather(*map(self._store.age_s, batch)), strict=True))
+                if self._loop.time() >= until:
+                    break
+            return ages_s
 
         self._start(self._erasing, ask, done, lambda reason: done({}))
 

@@ -14,7 +14,7 @@ from draftcell.sessions.converted import erasures_in_record, with_erasures_of
 from draftcell.sessions.erasures import NO_SUMS, Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
-MOST_DATED = 8  # of one read's erasures. A server that lacks more is filling a new folder.
+MOST_DATED_AT_START = 32  # of one read's erasures, so of nearly 1,000 in all
 LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
 REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
 
@@ -113,8 +113,14 @@ class ErasureStore(Records):
         return parts
 
     def _date(self, parts: list[int], stored: StoredErasures) -> None:
+        """Read the new erasures' ages before they take effect, so that they spare the replies that began later.
+
+        Each age is a call. A server that is filling a new folder does without them, or its start would take minutes.
+        """
         new = sorted(set(unpack(stored.packed)).difference(unpack(self._erasures.packed(parts))))
-        if 0 < len(new) <= MOST_DATED:
+        starting = self.answered_at == -inf
+        filling_a_folder = starting and len(new) > MOST_DATED_AT_START
+        if new and not filling_a_folder:
             self._store.read_ages(new, partial(self._compare, parts, stored))
         else:
             self._compare(parts, stored, {})
