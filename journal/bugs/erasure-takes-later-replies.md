@@ -101,6 +101,9 @@ A server that is starting reads one batch for each read, or none if the read bro
 
 ## What is left
 
+An unfinished reply is taken if its primary dies within half a second of a resume. A tester of saved state saw a lone reply taken in 3 rounds of 18, and the simulator shows this cause. A resume changes the rank, and the standby has not yet asked for the age under the new one.
+It cannot carry the age over by itself, since a merge with an earlier text changes the rank too. The write would have to bring the age. A test of that is expected to fail.
+
 A server that starts without many hundreds of the store's erasures passes them on with no age. If a cell that is still cut off hears of them that way, it takes their later replies. A test of that is expected to fail.
 
 An unfinished reply is still taken if its successor had missed a write, had restarted, or is in doubt of a second server. No argument shows that these cannot be mended: another standby may hold the whole text in memory, and could be asked for it.

@@ -367,3 +367,22 @@ def test_a_server_that_starts_without_very_many_erasures_reads_none_of_their_age
     repair()
     sim.run_until(sim.serving, 10, "a recovery")
     assert len(sim.primary().node.erasures) == 5000 and asked == []
+
+
+@pytest.mark.parametrize("resumed_s_before", [2, pytest.param(0.05, marks=UNDATED)])
+def test_a_later_reply_is_spared_although_its_primary_dies_after_a_resume(resumed_s_before):
+    sim, heal = erased_during_an_outage("cut")
+    sim.watch.erased.add((first := Probe(sim)).ask(LONG))
+    sim.run_for(2)
+    births = sim.machines["s1"].node.copies[0].births
+    sim.watch.erased.add(Probe(sim, name="another").ask(LONG))
+    _, known = births.after(0)
+    sim.run_until(lambda: births.after(0)[1] > known, 2, "the successor to ask for ages", step_s=0.001)
+    first.link.close()
+    Probe(sim).resume(LONG, len(first.tokens()))
+    sim.run_for(resumed_s_before)
+    sim.faults.inject("kill")
+    heal()
+    sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor")
+    sim.run_for(2)
+    assert stored(sim, LONG) is not None
