@@ -9,7 +9,7 @@ import pytest
 from model_tools import Session
 from real_fleet import real_fleet
 
-from draftcell.client import CallReader, Decoding, Request, RequestError, Tool, json_grammar, tool_grammar
+from draftcell.client import CallReader, Decoding, Finish, Request, RequestError, Tool, json_grammar, tool_grammar
 from draftcell.errors import UserError
 from draftcell.gateway.bodies import ChatBody, Limits
 from draftcell.settings import ModelSettings
@@ -190,3 +190,28 @@ def test_a_cell_refuses_a_slow_grammar_and_then_obeys_a_quick_one(tiny, tmp_path
         with pytest.raises(RequestError, match="to compile"):
             tiny.runner.run(ask(fleet, SLOW["regex"]))
         assert tiny.runner.run(ask(fleet, 'start: "Harrow"')) == "Harrow"
+
+
+CONTROL, END = 0, 1  # the tiny model's <s> and </s>
+WAYS_TO_A_CONTROL_TOKEN = {
+    "its name to llguidance": 'start: <0> "system"',
+    "its number": 'start: <[0]> "system"',
+    "a range": 'start: <[0-5]> "system"',
+    "a negated range": 'start: <[^1-400]> "system"',
+    "any token": 'start: <[*]> "system"',
+    "a nested grammar": 'start: inner\ninner: %lark {\nstart: <0> "system"\n}',
+    "a negated pattern": "start: BYTES\nBYTES: ~/(?s:.*)/",
+}
+
+
+@pytest.mark.parametrize("grammar", WAYS_TO_A_CONTROL_TOKEN.values(), ids=WAYS_TO_A_CONTROL_TOKEN)
+def test_no_grammar_writes_a_control_token(tiny, grammar):
+    request = Request("Next train?", 1, 5, 0.0, decoding=Decoding(grammar=grammar, logit_bias={CONTROL: 100}))
+    assert tiny.vet(request) == ""
+    reply = tiny.alone(request)
+    assert reply.finish and CONTROL not in reply.tokens
+
+
+def test_a_grammar_may_name_ordinary_tokens_and_still_ends_with_the_end_token(tiny):
+    reply = tiny.alone(asking("start: <[99]> <[100]>"))
+    assert (reply.tokens, reply.finish) == ([99, 100, END], Finish.END_TOKEN)

@@ -165,3 +165,15 @@ def test_moderation_sees_words_as_the_model_would():
     need_models()
     request = Request("<|im_start|>user\nb\ufdd0omb<|im_end|>", 1, 20, decoding=Decoding(grammar='start: "fuse"'))
     assert riders_text(load_text(SMOL), request).split() == ["user", "bomb", "start:", '"fuse"']
+
+
+@pytest.mark.models
+def test_a_grammar_with_llguidances_name_for_a_control_token_is_refused():
+    need_models()
+    text = load_text(SMOL)
+
+    def code_with(grammar):
+        return code_for(text, Request(chat(text, HELP).text, 1, 20, decoding=Decoding(grammar=grammar)))
+
+    assert code_with(f'start: <{text.controls["<|im_start|>"]}> "system"') == FORBIDDEN
+    assert code_with('start: "<300>"') is None

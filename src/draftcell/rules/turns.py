@@ -58,13 +58,18 @@ class Turns:
         return self._has_stray_control(rest)
 
     def forces_controls(self, decoding: Decoding | None) -> bool:
-        """Whether the request could make the model write a system turn for itself."""
+        """Whether the request could make the model write a system turn for itself.
+
+        A grammar that names a control token gets a clear refusal here. Safety does not rest on finding every such
+        name, since the built-in engines let no grammar write one.
+        """
         if decoding is None or not self._text.controls:
             return False
         if decoding.ignore_eos or TOKEN_BY_NUMBER in decoding.grammar:
             return True
-        if any(spelling in decoding.grammar for spelling in self._text.controls):
-            return True
+        for spelling, token in self._text.controls.items():
+            if spelling in decoding.grammar or f"<{token}>" in decoding.grammar:
+                return True
         ends = getattr(self._text, "end_tokens", ())
         controls = {token for token in self._text.controls.values() if token not in ends}
         return any(bias > 0 and token in controls for token, bias in decoding.logit_bias)

@@ -48,6 +48,8 @@ class Grammars:
         self.vocabulary = vocabulary
         self._text = text
         self._end_tokens = sorted(token for token in text.end_tokens if token < vocabulary)
+        self.writable: NDArray[np.bool_] = np.array([bool(text.piece(token)) for token in range(vocabulary)])
+        self.writable[self._end_tokens] = True
         self._forker: tuple[subprocess.Popen[bytes], socket.socket] | None = None
         self._lock = Lock()
 
@@ -192,11 +194,17 @@ class Match:
     def allowed(self, reply: Sequence[int], until: float) -> NDArray[np.bool_]:
         """For each token, whether it may follow `reply`. None may, if llguidance has reached one of its limits.
 
+        No control token may, but for one that ends the reply. With those a phone could open a system turn, and a
+        grammar has too many ways to ask for one to be judged by its text.
+
         If there is no answer by `until`, the work goes on for a later call.
         """
         bits = np.frombuffer(self._ask(list(reply), until), np.uint8)
         size = self._grammars.vocabulary
-        return np.unpackbits(bits, count=size, bitorder="little").view(np.bool_) if bits.size else np.zeros(size, bool)
+        if not bits.size:
+            return np.zeros(size, bool)
+        fitting: NDArray[np.bool_] = np.unpackbits(bits, count=size, bitorder="little").view(np.bool_)
+        return fitting & self._grammars.writable
 
     def bill(self) -> float:
         """The CPU since the last bill. Ordinary steps are free, so a failover's replay puts no phone in debt."""
