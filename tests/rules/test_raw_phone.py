@@ -217,3 +217,37 @@ def test_a_server_that_cannot_read_the_cells_template_lets_nothing_through():
     resources.lender.engine = replace(resources.lender.engine, wording=wire.Wording(template=2))
     cell.sim.run_for(1)
     assert cell.ask(asking()) == "system_prompt_unchecked"
+
+
+def crossing(cell, questions):
+    """One rider's asks, each on a link of its own, which all come while the first is being moderated."""
+    cell.service.held, probes = True, []
+    for question in questions:
+        assert cell.send(wire.Ask(1, asking(question))) is None
+        probes.append(cell.probe)
+    cell.service.held = False
+    return probes
+
+
+@pytest.mark.parametrize(
+    ("questions", "answers"),
+    [
+        (["A bomb?", "Lifts?"], ["content_flagged", ADMITTED]),
+        (["A bomb?", "A bomb?"], ["content_flagged"] * 2),
+    ],
+)
+def test_every_ask_that_waits_for_a_riders_call_is_answered(questions, answers):
+    cell, got = Cell(moderation=SERVICE), []
+    for probe in crossing(cell, questions):
+        cell.probe = probe
+        got.append(cell.answer())
+    assert got == answers
+    assert len(cell.service.texts) == len(set(questions))
+
+
+def test_asks_that_cross_leave_none_for_an_erasure_to_start():
+    cell = Cell(moderation=SERVICE)
+    first, _ = crossing(cell, ["Trains?", "Lifts?"])
+    assert cell.answer() == ADMITTED
+    cell.probe.finish()
+    assert first.reason or first.all(wire.Admit | wire.Error | wire.Refuse)

@@ -51,7 +51,7 @@ def riders_text(text: Text, request: Request) -> str:
 @dataclass(slots=True)
 class _Call:
     digest: bytes  # of the text and the settings
-    then: Callable[[], object] | None  # for the request that waits
+    waiting: list[Callable[[], object]]  # takes up each of the rider's requests, in the order in which they came
     finding: Finding | None = None
     until: float = inf
 
@@ -70,7 +70,7 @@ class Screening:
         """None if it is not yet known. `wait` has then been called, and what it gave is called when to ask again."""
         call = self._calls.get(rider)
         if call is not None and call.finding is None:
-            call.then = wait()
+            call.waiting.append(wait())  # she may have several links, and each is owed an answer
             return None
         said = riders_text(self._text, request)
         digest = sha256(encode((settings, said))).digest()
@@ -79,7 +79,7 @@ class Screening:
                 del self._calls[rider]  # it may be up for her next try
             return call.finding
         self._calls.pop(rider, None)
-        call = self._calls[rider] = _Call(digest, wait())
+        call = self._calls[rider] = _Call(digest, [wait()])
         moderator.screen(settings, said, partial(self._found, call))
         return None
 
@@ -89,7 +89,7 @@ class Screening:
 
     def _found(self, call: _Call, finding: Finding) -> None:
         """Only a digest of the text is kept from here on."""
-        then, call.then = call.then, None
+        waiting, call.waiting = call.waiting, []
         call.finding, call.until = finding, self._clock.time() + KEPT_S
-        assert then is not None
-        then()
+        for take_up in waiting:
+            take_up()
