@@ -3,13 +3,13 @@
 import asyncio
 import re
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from itertools import islice
 
 import openai
 import pytest
-from client.stub_cell import in_loop
+from client.stub_cell import Peer, StubCell, in_loop
 from gateway.test_gateway import CHAT, REPLY, serving, text_of
 from gateway.test_responses import FLAT
 from gateway.test_thinking import THINKING
@@ -17,7 +17,7 @@ from gateway.test_tools import REPLY as CALLING
 from identity import Signer, provider
 from real_fleet import real_fleet
 
-from draftcell.client import Client
+from draftcell.client import Client, DeniedError
 from draftcell.gateway import riders
 from draftcell.gateway.responses.bookmark import Bookmark
 from draftcell.lab.check.target import target_reply
@@ -277,3 +277,33 @@ async def test_thinking_and_calls_have_the_same_events_however_the_acks_are_cut(
     output = first[-1]["response"]["output"]
     assert [item["type"] for item in output] == ["reasoning", "message", "function_call", "function_call"]
     assert again[:-1] == first[2:-1] and again[-1]["response"]["output"] == output
+
+
+@pytest.mark.parametrize("renewal_is_good", [True, False])
+@in_loop
+async def test_a_renewed_token_does_not_share_the_denial_of_the_old_one(monkeypatch, renewal_is_good):
+    """She comes back while the last server's denial of her old token is on its way to a background enquiry."""
+    received, hellos, hers = Peer.received, [], []
+
+    async def come_back():
+        async with everyone.signed_in("new") as rider:
+            return await rider.client.forget_erased()
+
+    def receive(peer, data):
+        if isinstance(hello := wire.from_phone.decode(data), wire.Hello) and hello.credential == "old":
+            hellos.append(hello)
+            if len(hellos) == len(cell.urls):
+                hers.append(asyncio.create_task(come_back()))
+        received(peer, data)
+
+    monkeypatch.setattr(Peer, "received", receive)
+    async with StubCell([]) as cell:
+        cell.revoked = {"old"} if renewal_is_good else {"old", "new"}
+        everyone = riders.Riders(None, 5, None)
+        rider = riders.Rider("new", "old", partial(Client, cell.urls, text=Words(), patience_s=20), 5)
+        everyone._riders["new"] = rider
+        everyone._trust("new")
+        with closing(rider.pool):
+            await asyncio.gather(rider.client.forget_erased(), return_exceptions=True)
+            (answer,) = await asyncio.gather(*hers, return_exceptions=True)
+    assert isinstance(answer, wire.Kept if renewal_is_good else DeniedError)

@@ -443,6 +443,10 @@ class Client:
         async with self._patiently():
             await self._link()
 
+    def token_changed(self) -> None:
+        """The token function now gives another token, so no denial of an earlier one may end a call."""
+        self._phone.token_changed()
+
     async def prefixes(self) -> dict[str, str]:
         """The operator's system prompts, by name. A request that contains one uploads only its name."""
         return dict((await self._find(self._phone.prefixes)).texts)

@@ -103,6 +103,7 @@ class ServerLink:
         self.listed_at = now  # when its server was last known to be a member
         self.relay_asked_at = -inf
         self.greeted = False
+        self.old_token = False  # the phone has had another since this was dialled
         self.unheard = False  # nothing shows that the phone is heard on it, so its heartbeats do not count
         self._links = links
         # A cell that has lost its past may repeat an epoch in which it never served this phone.
@@ -224,6 +225,12 @@ class Links:
 
     def _all(self) -> list[ServerLink]:
         return [*self._lines.values(), *self._aside.values(), *filter(None, [self._beside])]
+
+    def token_changed(self) -> None:
+        """Denials of earlier tokens say nothing of the new one, even those that have yet to arrive."""
+        self._denied_by.clear()
+        for line in self._all():
+            line.old_token = True
 
     def follow_move(self, last: "Links") -> None:
         self.newcomer, self._guess_s = True, last._guess_s
@@ -419,7 +426,7 @@ class Links:
             self._shun(line, reason)
         else:
             self._forget(line, reason, REDIAL_LIKELIEST_S if likeliest else REDIAL_S)
-        if denied and self.primary is None:
+        if denied and self.primary is None and not line.old_token:
             self._owner.denied(reason.removeprefix(DENIED), by_primary)
         elif line.relayed and self._needed:
             self._ask_for_relay(self._clock.time())
@@ -548,7 +555,8 @@ class Links:
     def _forget(self, line: ServerLink, why: str, redial_s: float) -> None:
         del self._lines[line.url]
         if self._needed and self.primary is None and line.status is None and why.startswith(DENIED):
-            self._denied_by.add(line.url)
+            if not line.old_token:
+                self._denied_by.add(line.url)
         elif self.primary is None and line.status is None:
             self._failed.add(line.url)
         self._redial_at[line.url] = self._clock.time() + self._about(redial_s)

@@ -306,6 +306,10 @@ class Phone:
         else:
             self._deny(reason, self.links.all_deny or (by_primary and not renewable))
 
+    def token_changed(self) -> None:
+        self.denial = None
+        self.links.token_changed()
+
     @property
     def _begun(self) -> bool:
         return self.session is not None and self.session.id is not None

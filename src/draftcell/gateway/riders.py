@@ -41,6 +41,12 @@ class Rider:
         self.seen_at = time.monotonic()
         self._readers: dict[bytes, web.Request] = {}  # by the name of the reply that each is reading
 
+    def use(self, token: str) -> None:
+        """Her phone may be dialling with an expired token just now, to ask about her stored responses."""
+        if token != self.token:
+            self.token = token
+            self.client.token_changed()
+
     @contextmanager
     def reading(self, reply: bytes | None, http: web.Request) -> Iterator[None]:
         """End any earlier request for that reply. Its connection may have died unnoticed, and it has her one seat."""
@@ -78,7 +84,7 @@ class Riders:
         rider = self._riders.get(rider_of(token)) if trusted else None
         if rider is None:
             rider = await self._check(token)
-        rider.token = token
+        rider.use(token)
         rider.requests += 1
         try:
             yield rider
