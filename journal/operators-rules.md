@@ -31,7 +31,7 @@ The hard part is "no system turn of its own", since a phone sends one string. Lo
 So the check is a list of what is allowed, learned by having the template write chats with every other kind of turn. Reading the code for ways round it found four more:
 
 - **Tools.** Templates put their descriptions in the system turn. Only a notice's tools are allowed.
-- **The reply.** A grammar can spell a control token, so a request could have the model write the system turn. So could `logit_bias` with `ignore_eos`.
+- **The reply.** A grammar can spell a control token, so a request could have the model write the system turn. So could `logit_bias` with `ignore_eos`. Reading a grammar's text for one [was not enough](bugs/grammar-writes-a-system-turn.md).
 - **Templates with no token for it,** such as `<<SYS>>`. The word itself is refused there. My first version looked for it only at the start of a line, which missed one straight after a control token.
 - **Another model.** A primary may give a model whose template it does not have. Under its own template, the other's system header is plain text, and would pass. It refuses instead, which costs new riders during a change to such a model. Sending each engine's frames with its stock would mend that, and was not built.
 
