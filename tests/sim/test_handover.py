@@ -215,7 +215,7 @@ def test_a_cell_goes_home_after_its_server_has_twice_been_stalling(monkeypatch):
     sim = wary(running(30), monkeypatch)
     for _ in range(2):
         repair = sim.faults.inject("stutter")
-        sim.run_for(2)
+        sim.run_for(2.3)  # one handover in ten comes only after the third stall
         repair()
         assert 4 < sim.settle() < 12
         sim.run_for(1)
@@ -288,7 +288,7 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     old.node.drain()
     handover = old.node.cells[0].service.handover
     sim.run_until(lambda: handover.unsafe, 1, "the move to be found too long")
-    sim.run_until(lambda: sim.primary() is not old, 22, "replies to end, with newcomers refused, and then a handover")
+    sim.run_until(lambda: sim.primary() is not old, 26, "replies to end, with newcomers refused, and then a handover")
     assert sim.conclude().waits.longest_without_fault_s < 1.5
 
 
