@@ -18,12 +18,16 @@ STRONG = {"max_batch": 16, "fixed_ms": 20, "prefill_token_ms": 0.1, "cache_token
 LOST_AT_S, WATCHED_S = 8, 22
 
 
+def five_servers(verifier, stations, *groups):
+    plan = {"seed": MODEL_SEED, "duration_s": 1000, "servers": 5, "lend": True, "uplink": {"capacity_mbit_s": 40}}
+    plan |= {"verifier": verifier, "stations": stations, "phones": [RIDERS | group for group in groups]}
+    return Trial(msgspec.convert(plan, Scenario), ControlSettings(), Hardware(), seed=1)
+
+
 def after_the_loss():
     riders = {"count": 70, "prompt_bytes": [30, 300], "reply_tokens": [20, 400]}
     stations = [{"server": server, "verifier": STRONG} for server in (0, 1)]
-    plan = {"seed": MODEL_SEED, "duration_s": 1000, "servers": 5, "lend": True, "uplink": {"capacity_mbit_s": 40}}
-    plan |= {"verifier": WEAK, "stations": stations, "phones": [RIDERS | riders | {"cell": cell} for cell in (0, 1)]}
-    sim = Trial(msgspec.convert(plan, Scenario), ControlSettings(), Hardware(), seed=1)
+    sim = five_servers(WEAK, stations, riders | {"cell": 0}, riders | {"cell": 1})
     sim.run_to(LOST_AT_S)
     sim.faults.inject("kill", sim.machines["s0"])
     return sim
@@ -56,10 +60,28 @@ def test_replies_resume_in_time_if_the_heir_is_lost_before_that():
     lose_the_heir(sim)
 
 
-def shut_cell(ended, spent=True):
+def test_a_long_prompt_in_a_quiet_cell_still_waits_for_its_copy_after_a_loss():
+    slow = {"max_batch": 16, "fixed_ms": 30, "prefill_token_ms": 1.0, "cache_tokens": 200_000}
+    early = {"count": 4, "prompt_bytes": 9000, "reply_tokens": 200, "questions": 1, "join_s": [4, 5]}
+    late = {"count": 1, "prompt_bytes": 30_000, "reply_tokens": 2000, "questions": 1, "join_s": 30}
+    sim = five_servers(slow, [{"server": 0, "verifier": {"prefill_token_ms": 0.1}}], early, late)
+    sim.run_to(3)
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.run_to(30)
+    sim.run_until(lambda: events(sim, "ack", 30), 30, "her first token")
+    sim.run_for(0.5)
+    sim.faults.inject("kill")
+    sim.run_for(6)
+    sim.conclude()
+
+
+def shut_cell(ended, refusing=True):
     trickle = Trickle()
-    trickle.review(spent, 100, 20_000, (), now=0)
-    trickle.review(spent, 100 - ended, 200 * (100 - ended), (), now=1)
+    for now in range(int(SHUT_S) + 2):
+        if refusing:
+            trickle.shut_out(now)
+        replies = 100 - ended * (now > 0)
+        trickle.review(replies, 200 * replies, (), now)
     return trickle
 
 
@@ -77,8 +99,8 @@ def test_fewer_enter_than_have_ended_and_never_a_crowd(ended, newcomers):
     assert let_in(shut_cell(ended), SHUT_S + 1) == newcomers
 
 
-def test_nobody_passes_the_forecast_in_a_whole_pool_or_in_a_cell_that_still_admits():
-    assert let_in(shut_cell(20, spent=False), SHUT_S + 1) == 0
+def test_nobody_passes_the_forecast_in_a_cell_that_refuses_nobody_or_still_admits():
+    assert let_in(shut_cell(20, refusing=False), SHUT_S + 1) == 0
     trickle = shut_cell(20)
     trickle.started(b"by the forecast", SHUT_S)
     assert let_in(trickle, 3 * SHUT_S) == 0

@@ -176,7 +176,8 @@ class Guard:
     def _takes_pass(self, text: CachedText, now: float) -> bool:
         """She may have the cache that other cells have claimed for the next loss, but none that is kept for resumes."""
         budget = self._placement.prefill.budget
-        if budget.most(text) > budget.room - budget.kept:
+        rate = float(self._latest[1].failover.rates.sum()) if self._latest else 0.0
+        if text.own_tokens > SHORT_PART * self.most_s * rate or budget.most(text) > budget.room - budget.kept:
             return False
         return self._trickle.take(text.entry.key, text.own_tokens, now) and budget.admits(text, False, inf, now)
 
@@ -281,10 +282,6 @@ class Guard:
         if self._helpers.hurried or placement.homeless or not placement.cached(seat) or self._latest is None:
             return False
         (survey, plan), text, at_home = self._latest, placement.texts[seat], bool(placement.ready[seat])
-        if text.entry.key in self._trickle.passes:
-            placement.unadmitted[seat] = False
-            self._trickle.started(text.entry.key, now)
-            return True
         if (since := self._unsure.get(text.entry.key)) is not None:
             answered = all(helper.stock_since >= since for helper in survey.helpers)
             self._helpers.changed |= answered and now > self._reviewed_at + QUICK_POLL_S
@@ -295,9 +292,11 @@ class Guard:
         cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
         # No refusal could make so slow a verifier's forecast fit, and only its batches show that it has become quicker.
         alone, failover = self._too_slow and not self._admitted(), plan.failover.admitting(cold)
-        if not alone and ((at_home and not self._has_turn(failover)) or cold >= self._refused):
+        harmless = self._in_time(failover) or not self._in_time(plan.failover)  # a pass spoils no forecast that fits
+        passes = harmless and text.entry.key in self._trickle.passes
+        if not (alone or passes) and ((at_home and not self._has_turn(failover)) or cold >= self._refused):
             return False
-        if failover.prefill_s + self._others_s > self.most_s and not alone:
+        if not (alone or passes or self._in_time(failover)):
             self._refused = cold
             return False
         host = [row for row, helper in enumerate(survey.helpers, start=1) if helper.number == placement.host[seat]]
@@ -321,6 +320,9 @@ class Guard:
         if at_home:
             self._line.started(text, cold, now)
         return True
+
+    def _in_time(self, failover: Risk) -> bool:
+        return failover.prefill_s + self._others_s <= self.most_s
 
     def _admitted(self) -> int:
         return len(self._placement.texts) - int(np.count_nonzero(self._placement.unadmitted))
@@ -441,7 +443,9 @@ class Guard:
         self._admitted_at = min(self._admitted_at, now)
         text = int(pool.whole[pool.admitted].sum())
         spent = around.losses == 1 and self._helpers.lately_short(now)
-        self._trickle.review(spent, self._admitted(), text, placement.seats, now)
+        if spent and (now < self._held_at + PROMISED_WAIT_S or self._line.backlog(now).wait_s > LINE_S):
+            self._trickle.shut_out(now)
+        self._trickle.review(self._admitted(), text, placement.seats, now)
         if not text or (plan.failover.heirs.any() and text <= self._room) or self.inheritable_at == inf:
             self.inheritable_at = now
         if not plan.move.heirs.any():
