@@ -7,7 +7,7 @@ from sim.test_moves_between_cells import fleet
 from sim.test_scripted_histories import SESSION
 from sim.test_trails import backup, restore, visit
 from sim.test_two_histories import with_a_forgotten_text
-from simulated import LONG, flowing
+from simulated import LONG, flowing, running
 from simulated import fleet as with_caches
 
 from draftcell.client.phone import NoDrafter, Phone
@@ -93,3 +93,13 @@ def test_a_cell_in_doubt_keeps_room_for_a_reply_that_only_the_missing_server_has
     starts[2]()
     sim.run_for(5)
     assert (len(session.shown) > len(shown)) == remembers
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="restarted-app-waits-out-paused-servers.md")
+def test_an_app_that_restarts_beside_two_paused_servers_goes_on_within_5_s():
+    sim, storage = running({"count": 1, "join_s": 900}, servers=5, for_s=3), Storage()
+    assert App(sim, 0, storage).read()
+    for name in "s0", "s1":
+        sim.faults.inject("pause", sim.machines[name])
+    sim.run_for(0.5)
+    assert App(sim, 0, storage).read(for_s=4.5)
