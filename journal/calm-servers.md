@@ -34,6 +34,44 @@ These counts are for a whole fleet in each second, in the simulator. The small s
 | Polls, and as many answers | 202 | 121 | 95 | About 33 |
 | Echoes and pokes | 404 | 166 | 279 | Not counted again |
 
+## On real processes
+
+These are three runs of cab79d07, each just after one of dbc1ef66, on a quiet machine of 32 cores. `hub` had it to itself, and the other four shared it. Phones ran 1 to 17 ms late at p99. The lines were cut to 60 s, before their faults.
+
+| µs a token | 0.6.0 | Now | Each pair's ratio | Goal |
+| --- | --- | --- | --- | --- |
+| `line`, all servers | 1,208; 1,084; 1,034 | 415; 387; 356 | 0.34; 0.36; 0.34 | 0.5 |
+| `uneven-line`, all servers | 447; 396; 381 | 409; 380; 346 | 0.91; 0.96; 0.91 | **0.6** |
+| `hub`, its own server | 70.2; 75.6; 71.6 | 75.0; 73.8; 75.6 | 1.07; 0.98; 1.06 | **0.75** |
+| `rush-hour`, its primary | 74.3; 65.3; 62.3 | 71.6; 65.9; 59.6 | 0.96; 1.01; 0.96 | **0.8** |
+| An idle server, in percent of a core | 8.5; 7.9; 7.7 | 4.4; 4.2; 3.9 | | **3** |
+
+Goals in bold were missed. The machine grew quicker from run to run, which flatters each ratio by a few percent. Most of the gain on `line` is also that of the runs on helpers and the new admission.
+Goodput was within 2.5% everywhere. `hub` gave 69,555 to 69,824 against 69,695 to 70,223, and its slowest 5% had 4.34 to 4.40 tokens/s against 4.37 to 4.49.
+
+The three that missed are busy servers whose phones draft. Their cost is a turn's: a draft, a verdict, a write and an ack for every two tokens or so. Fewer wake-ups do nothing for that.
+
+### What each change is worth alone
+
+The small storm ran once with each change switched off, four at a time. With all of them it took 353 and 356 µs a token.
+
+| Without | µs a token |
+| --- | --- |
+| Calm ticks, and so beats too | 488 |
+| Gathered acks | 402 |
+| Rarer polls | 361 |
+| Beats | 358 |
+| Rarer echoes | 354 |
+| Heartbeats that keep to the date | 354 |
+
+So only the first two matter under load. The other four were aimed at idle servers, and were not measured alone there.
+
+### The gap between batches
+
+In `line-overloaded` a real verifier is 91% busy, and a simulated one 100%. The next batch needs the last one's tokens, so it cannot be queued, and the verifier waits about 4 ms while its server commits and plans.
+In the simulator that work takes 2.3 ms for 89 jobs. Planning is three fifths of it, and no function has over a tenth. That gap is the likely reason why real runs have 48% on time where simulated ones have 59%.
+Only an engine that feeds its own tokens into its next batch, as vLLM's asynchronous scheduling does, would remove it. That was not built.
+
 ## What went wrong on the way
 
 - **Slow ticks hid a slow server.** I let any process whose ticks were slow have fewer. An idle home that was a hundred times too slow then answered quickly, won its cell's recovery, and could not serve it. Only a server with many riders now thins its ticks.
