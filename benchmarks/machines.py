@@ -267,11 +267,19 @@ async def direct(machine, meeting):
     return start, problems
 
 
+def unpack(packed, folder):
+    """Takes only plain files, by their last names. Debian 12's Python has no `filter` for `extractall`."""
+    folder.mkdir(parents=True)
+    with tarfile.open(packed) as archive:
+        for member in archive:
+            if member.isfile():
+                (folder / Path(member.name).name).write_bytes(archive.extractfile(member).read())
+
+
 def judge(options, scenario, start, problems):
     gathered, used = options.data / "gathered", []
     for index in range(len(options.hosts)):
-        with tarfile.open(options.data / f"from{index}.tgz") as archive:
-            archive.extractall(gathered / str(index), filter="data")
+        unpack(options.data / f"from{index}.tgz", gathered / str(index))
         used.append(msgspec.json.decode((gathered / str(index) / USAGE_FILE).read_bytes(), type=Used))
     torn = merge_histories(sorted(gathered.rglob("*.jsonl")), options.out / "history.jsonl", start, from_s=0)
     report = assess(options.out / "history.jsonl", scenario, "flow", options.clock_slack_ms / 1000)
