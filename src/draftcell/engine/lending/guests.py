@@ -40,6 +40,7 @@ class GuestTexts:
 
     def __init__(self, prefill: Prefill) -> None:
         self.cells = defaultdict[int, GuestCell](GuestCell)
+        self.sessions = 0  # the sum over those cells, which every batch and every poll needs
         self.intake = Intake(prefill, self._hosted)
         self.prefilled: dict[CachedText, int] = {}  # that phones wait for, with their cells, until those are told
         self._prefill = prefill
@@ -94,8 +95,8 @@ class GuestTexts:
         if sessions == 0 and guest.sessions:
             for kept in guest.texts.values():
                 kept.live_until = 0.0
-        guest.poll, guest.swept, guest.cold, guest.sessions = warm.poll, self._sweeps, warm.cold, sessions
-        guest.nearby = warm.nearby
+        guest.poll, guest.swept, guest.cold, guest.nearby = warm.poll, self._sweeps, warm.cold, warm.nearby
+        self._set_sessions(guest, sessions)
         self.count_on(warm.cell, warm.kept, now)
         for session in warm.forget:
             self.forget(warm.cell, session, now)
@@ -110,6 +111,10 @@ class GuestTexts:
             session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) or text in held else Rank.NONE)
             for session, text in guest.texts.items()
         }
+
+    def _set_sessions(self, guest: GuestCell, sessions: int) -> None:
+        self.sessions += sessions - guest.sessions
+        guest.sessions = sessions
 
     def _order(self, cell: int, text: CachedText, rank: Rank, within_s: float, newcomer: bool, now: float) -> None:
         self.intake.held.pop(text, None)
@@ -136,8 +141,9 @@ class GuestTexts:
         """By cell, the tokens that another verifier would need if it had none of the texts that are checked here."""
         tokens, held = {}, self.intake.held
         for cell, guest in self.cells.items():
-            live = (text for text in guest.texts.values() if now < text.live_until and text not in held)
-            tokens[cell] = sum([text.own_tokens + len(text.tokens) for text in live])
+            if guest.texts:
+                live = (text for text in guest.texts.values() if now < text.live_until and text not in held)
+                tokens[cell] = sum([text.own_tokens + len(text.tokens) for text in live])
         return tokens
 
     def keep(self, cell: int, text: CachedText, now: float, hosted: bool) -> None:
@@ -148,7 +154,7 @@ class GuestTexts:
         if (kept := self.extend(cell, excerpt, now)) is not None:
             self._queue.remove(kept)
             kept.rank, kept.live_until = Rank.NEEDED, now + LIVE_S if checked else kept.live_until
-            self.cells[cell].sessions += hosted
+            self._set_sessions(self.cells[cell], self.cells[cell].sessions + hosted)
 
     def recall(self, cell: int, sessions: Iterable[Session], now: float) -> None:
         """A power cut has ended this server's term. Its verifier is idle until the cell is recovered, so it starts."""
@@ -166,7 +172,7 @@ class GuestTexts:
             self._prefill.close(text, now)
 
     def forget_cell(self, cell: int, now: float) -> None:
-        self.cells[cell].sessions = 0
+        self._set_sessions(self.cells[cell], 0)
         for session in list(self.cells[cell].texts):
             self.forget(cell, session, now)
 
@@ -200,6 +206,7 @@ class GuestTexts:
             self.forget(*finished, now)
         for cell, guest in self.cells.items():
             if guest.swept < (oldest := self._sweeps - KEPT_SWEEPS):
-                guest.poll = guest.sessions = 0
+                guest.poll = 0
+                self._set_sessions(guest, 0)
                 for session in [session for session, text in guest.texts.items() if text.swept < oldest]:
                     self.forget(cell, session, now)

@@ -76,7 +76,7 @@ class Lender:
     @property
     def hosted(self) -> int:
         """The sessions that other cells count on this verifier to check."""
-        return sum(guest.sessions for guest in self.texts.cells.values())
+        return self.texts.sessions
 
     @property
     def price(self) -> float:

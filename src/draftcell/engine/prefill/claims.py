@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from itertools import takewhile
 from math import inf
 from typing import NamedTuple
 
@@ -21,23 +22,38 @@ class Claims:
     """Owns each cell's latest claim, which outlasts the longest time between its primary's polls."""
 
     def __init__(self) -> None:
-        self._cells: dict[int, tuple[Claim, float]] = {}
+        self._cells: dict[int, tuple[Claim, float]] = {}  # with when each expires, the soonest first
         self._brought = Counter[str]()  # by each server's loss, of all cells
+        # Every poll asks what is owed, so that must not walk the claims of hundreds of cells.
+        self._tokens: dict[int, int] = {}  # by cell, where that is more than none
+        self._claimants = Counter[str]()  # how many of those cells have claimed for each server's loss
 
     def note(self, cell: int, claim: Claim, now: float) -> None:
         self._drop(cell)
         self._cells[cell] = claim, now + AUDIT_S
         self._brought.update(claim.brings)
+        if claim.tokens:
+            self._tokens[cell] = claim.tokens
+            self._claimants.update(claim.brings.keys())
 
     def _drop(self, cell: int) -> None:
         if cell in self._cells:
-            self._brought.subtract(self._cells.pop(cell)[0].brings)
+            claim, _ = self._cells.pop(cell)
+            self._brought.subtract(claim.brings)
+            if claim.tokens:
+                del self._tokens[cell]
+                self._claimants.subtract(claim.brings.keys())
 
     def owed(self, now: float, but: int | None = None) -> int:
         """For any one loss that some cell, `but` that one, has claimed for."""
         self.expire(now)
-        claims = (claim for cell, (claim, _) in self._cells.items() if cell != but and claim.tokens)
-        return max(map(self._with_others, claims), default=0)
+        tokens, claimants = self._tokens, self._claimants
+        if but in tokens:
+            tokens, claimants = tokens.copy(), claimants.copy()
+            del tokens[but]
+            claimants.subtract(self._cells[but][0].brings.keys())
+        brought = [self._brought[server] for server, count in claimants.items() if count]
+        return max([0, *tokens.values(), *brought])
 
     def hoped(self, now: float) -> int:
         """The same, with a text that some cell has refused."""
@@ -56,7 +72,7 @@ class Claims:
         return min((each.most_sessions for each in self._live(now) if each.most_sessions is not None), default=inf)
 
     def expire(self, now: float) -> None:
-        for cell in [cell for cell, (_, until) in self._cells.items() if until <= now]:
+        for cell in list(takewhile(lambda cell: self._cells[cell][1] <= now, self._cells)):
             self._drop(cell)
 
     def _with_others(self, claim: Claim) -> int:
