@@ -50,6 +50,7 @@ class Cache:
         self.texts: dict[CachedText, None] = {}
         self._verifier = verifier
         self._entries: dict[bytes, Entry] = {}
+        self._shared: dict[bytes, Entry] = {}  # those that are parts of prompts, and so few beside the sessions'
         self._holding: set[Entry] = set()  # each takes one of the verifier's sequences
         self._reserved = 0
 
@@ -89,6 +90,7 @@ class Cache:
             *shared, own = self._verifier.parts(session, request) if self.whole else (Part(session, 0),)
             for place, part in enumerate(shared):
                 entry = self._entries.get(part.key) or self._add(part.key, part.tokens, entry)
+                self._shared[part.key] = entry
                 entry.common = place < request.common
             entry = self._add(session, own.tokens, entry)
             entry.held = 0 if self.whole else NO_LIMIT  # with no cache, no text lacks anything
@@ -122,7 +124,7 @@ class Cache:
     def prefixes(self) -> list[bytes]:
         """The whole parts that begin a text or that several use, the most used first. They outlast their sessions."""
         parts = [
-            e for e in self._entries.values() if not e.request and e.held >= e.tokens and (e.common or not e.parent)
+            e for e in self._shared.values() if not e.request and e.held >= e.tokens and (e.common or not e.parent)
         ]
         parts.sort(key=lambda entry: (not entry.common, -entry.children))
         return [entry.key for entry in parts[:MOST_PREFIXES]]
@@ -245,6 +247,7 @@ class Cache:
     def _remove(self, entry: Entry) -> None:
         self._drop(entry)
         del self._entries[entry.key]
+        self._shared.pop(entry.key, None)
         if entry.parent is not None:
             entry.parent.children -= 1
 
