@@ -19,7 +19,7 @@ from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.guard import Guard
-from draftcell.engine.lending.helpers import Helper, Helpers, pool
+from draftcell.engine.lending.helpers import Helper, Helpers, narrowed, pool
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.placement import Placement
 from draftcell.engine.limits import Limit
@@ -469,6 +469,8 @@ class Service:
         if self._known_layout is None or self._known_layout.fleet is not fleet:
             if fleet.lend:
                 verifiers = pool(fleet.ring, candidates[0], fleet.has_verifier)
+                if not fleet.has_verifier(candidates[0]):
+                    verifiers = narrowed(verifiers, self._context.cell, fleet.zone_of)
             else:
                 verifiers = [name for name in candidates if fleet.has_verifier(name)]
             homes = {cell.home for cell in fleet.cells if cell.id != self._context.cell}

@@ -5,7 +5,9 @@ or a new primary needs no repair of its own. Helpers with nothing to do share a 
 Neighbours fail together, so when one falls silent all are polled, and a second loss is noticed with the first.
 """
 
+from collections import Counter
 from collections.abc import Callable, Mapping
+from hashlib import blake2b
 from math import inf
 
 import numpy as np
@@ -25,6 +27,7 @@ from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
 
 POOL = 32  # verifiers
+NARROW_POOL = 10  # of those, for a cell whose home has none. See journal/storm-on-many-machines.md.
 SPENT_S = 900.0  # after a verifier's loss, for which it counts as present for the next one's 2 s
 MISSED = 1 / 8
 CALM_POLLS_S = 16
@@ -45,6 +48,20 @@ def pool(servers: list[str], home: str, has_verifier: Callable[[str], bool] = bo
             if has_verifier(name):
                 found[name] = None
     return list(found)
+
+
+def narrowed(verifiers: list[str], cell: int, zone_of: Callable[[str], str]) -> list[str]:
+    """A cell's own few of these, from each zone in turn. They keep their order.
+
+    Stations with no verifier may outnumber the verifiers many times, and each costs polls to all that it follows.
+    The choice is by rendezvous hashing, so cells spread evenly, and an edit of the fleet changes little of it.
+    """
+    taken, turns = Counter[str](), {}
+    for name in sorted(verifiers, key=lambda name: blake2b(f"{cell} {name}".encode()).digest()):
+        turns[name] = taken[zone_of(name)]
+        taken[zone_of(name)] += 1
+    chosen = sorted(turns, key=turns.__getitem__)[:NARROW_POOL]
+    return [name for name in verifiers if name in chosen]
 
 
 class Helper:
