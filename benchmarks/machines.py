@@ -60,9 +60,13 @@ def say(text):
 
 
 def place(scenario, hosts, etcd_hosts):
-    """Each server's host. The heaviest zone goes first, to the machine that has least so far."""
+    """Each server's host. The heaviest zone goes first, to the machine that has least so far.
+
+    A hub is placed apart from its zone, since its crowd may need a whole machine.
+    """
     zones = {number: number for number in range(scenario.servers)}
-    zones |= {station.server: station.zone for station in scenario.stations if station.zone}
+    stations = [station for station in scenario.stations if len(station.cells or ()) < 2]
+    zones |= {station.server: station.zone for station in stations if station.zone}
     cores, homes = Counter(), scenario.homes
     for number, zone in zones.items():
         cores[zone] += SERVER_CORES + VERIFIER_CORES * has_verifier(scenario, number)
