@@ -7,7 +7,7 @@ from sim.test_shedding import in_bursts
 from simulated import events, fleet
 
 from draftcell.cell.peers import Peers
-from draftcell.protocol.lending import Borrow, Lent
+from draftcell.protocol.lending import Borrow, Lent, Warm
 
 # Three of these answer about twenty riders a second, and prefill is half of their work.
 GPU = {"max_batch": 32, "fixed_ms": 20, "per_sequence_ms": 0.3, "prefill_token_ms": 0.3, "cache_tokens": 200_000}
@@ -38,6 +38,22 @@ def test_a_station_finds_verifiers_however_far_off_the_file_lists_them():
     sim = fleet(GPU, riders, servers=39, lend=True, stations=absent)
     sim.run_for(3)
     assert len(first_times_s(sim, "ack")) == 2
+
+
+def test_a_station_with_no_verifier_polls_only_ten_of_many(monkeypatch):
+    polled, send = set(), Peers.send
+
+    def noted(peers, name, message, **keys):
+        if isinstance(message, Warm) and message.cell == 8:
+            polled.add(name)
+        send(peers, name, message, **keys)
+
+    monkeypatch.setattr(Peers, "send", noted)
+    absent = [{"server": number, "verifier": {"absent": True}} for number in range(17)]
+    sim = fleet(GPU, ONCE | {"cell": 8, "count": 2, "join_s": 1}, servers=30, lend=True, stations=absent)
+    sim.run_for(3)
+    assert len(first_times_s(sim, "ack")) == 2
+    assert len(polled) == 10
 
 
 def test_a_helper_runs_a_reply_on_at_its_own_pace_with_few_messages(monkeypatch):
