@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import json
 import re
-import signal
 import threading
 import time
 from contextlib import AsyncExitStack, contextmanager
@@ -156,7 +155,7 @@ def test_a_hubs_workers_give_their_records_for_totals_and_spans(tmp_path, monkey
 
         assert fleet.run("erase", "rider-ada").returncode == 0
         assert list(usage(fleet, "rider")) == ["rider-bo"]
-        sender.process.send_signal(signal.SIGINT)
+        sender.process.terminate()
         sender.process.wait()
     assert sorted(span.trace_id[4:].hex() for span in spans_in(bodies)) == sorted(tokens)
     for span in spans_in(bodies):
