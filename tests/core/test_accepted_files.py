@@ -2,13 +2,10 @@
 
 from pathlib import Path
 
-import pytest
-
 from draftcell.server.hub.accepted import AcceptedFiles
 from draftcell.settings import Fleet
 
 
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="hub-needs-memfd.md")
 def test_accepted_files_are_named_on_a_python_with_no_memfd_create(monkeypatch):
     monkeypatch.delattr("os.memfd_create", raising=False)
     with AcceptedFiles({"secret": b"kept"}).named_by(Fleet(servers=(), cells=(), secret_file="secret")) as fleet:

@@ -12,6 +12,7 @@ import json
 import os
 import runpy
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -118,7 +119,8 @@ if __name__ == "__main__":
         threading.Thread(target=_follow, args=[Path(sys.argv.pop(1))], daemon=True).start()
         runpy.run_module(sys.argv.pop(1), run_name="__main__")
     else:
-        told = os.memfd_create("faults")
+        told, path = tempfile.mkstemp()
+        Path(path).unlink()
         life.PROGRAM = *MODULE, RIGGED, f"/proc/{os.getpid()}/fd/{told}", WORKER
         threading.Thread(target=_obey, args=[told], daemon=True).start()
         main()

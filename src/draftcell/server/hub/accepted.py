@@ -1,16 +1,18 @@
 """The secrets, certificates and password that a server has accepted. Their files may since have been written over."""
 
-import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from tempfile import TemporaryFile
 
 from msgspec.structs import asdict, replace
 
 from draftcell.errors import UserError
 from draftcell.settings import Fleet, TlsSettings
 from draftcell.textfile import MOST_CHARS
+
+SHARED_MEMORY = "/dev/shm"  # so that no key reaches a disk. Some builds of Python lack `os.memfd_create`.
 
 
 @dataclass(frozen=True)
@@ -35,8 +37,8 @@ class AcceptedFiles:
         with ExitStack() as stack:
             copies = {}
             for name, content in self.contents.items():
-                stack.callback(os.close, number := os.memfd_create("accepted"))
-                copies[name] = f"/proc/self/fd/{number}"
+                copy = stack.enter_context(TemporaryFile(dir=SHARED_MEMORY))
+                copies[name] = f"/proc/self/fd/{copy.fileno()}"
                 Path(copies[name]).write_bytes(content)
             try:
                 yield _renamed(fleet, lambda name: copies.get(name, name))
