@@ -583,3 +583,17 @@ A tester who wrote neither change read both, and ran the new test of the alert, 
 | --- | --- |
 | The test of all other alerts leaves out `ModerationDown`, which has a test of its own. | As strict. That test fires it on real servers, after a quiet spell, and allows no other alert. Every alert is still fired by some test. |
 | Two seeds with a slow home must now pass. | Stricter in form, but nothing was mended, so those seeds no longer show that bug. Its file says so, and it is still among the known issues. |
+
+## From 692c5259 to 9383835a
+
+A tester who wrote none of these read the six commits whose titles say that they change tests. The tests of the deposed primary, the accepted files and the late seeds were also run.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| d2b37bec | A full cell has 26 s to thin before a handover, for 22 s. | Looser. It takes 22.04 s, with no pass of the trickle, and riders keep their 1.5 s. The limit is no promise, but it follows the result, and a drain that was a sixth slower would now go unseen. |
+| d2b37bec | A server stutters for 2.3 s, for 2 s. | Looser, with cause. The third stall now runs to its end, so the handover may come later. The return home keeps its limits. The comment's "one in ten" was not checked. |
+| 4a4aeb9b | A deposed primary must send its saved token in one of eight orders of waking, and may withhold it in the others. The policy is now `verifier-only`. | Looser in that one point, with cause: no promise makes it send. It is stricter on safety, since all eight orders forbid an unsaved token, and a new test pauses the default policy at eight moments. |
+| 6266bdd8 | The test that nobody passes in a whole pool became one of a cell that refuses nobody. A long prompt has a new test. | The counts are as strict. But the condition of a recent loss moved to `Guard`, and that file of tests no longer checks it. Nor does it check that a pass leaves the heirs' caches room, and at this commit it does not: short prompts with long replies made resumes take over 8 s. |
+| 88375e86 | Seed 302000019 replaces 77001315 among the expected failures. | As strict, since another test requires 77001315 to pass. But the test stops at its first late seed, so the other three are not run, and 82000005 stays listed although it passed. The new failure is recorded, and not traced. |
+| 43da0b4f | The sender of spans is stopped by SIGTERM, for SIGINT. | Justified, and every assertion is the same. The test no longer shows that Ctrl-C ends the command. |
+| 9383835a | An expected failure must now pass. | Stricter, with a real fix. The title says that a hub is started, but the test only names the accepted files. |
