@@ -5,7 +5,7 @@ import pytest
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.lab.sim.world import LateError
 
-LATE = {302000019: "models", 82000005: "sited", 77001165: "notices", 77000466: "hub"}
+LATE = {302000019: "models", 311000031: "hub", 311000229: "hub"}
 PASSED_OVER = {77001724: "notices", 77001780: "hub"}
 
 
