@@ -60,11 +60,12 @@ In `hub-lost`, up to seven of the nine cells gave no newcomer a token for over 1
 At an eighth of the size, in the simulator, all nine were dark for the whole outage of 20 s. The surviving hub prefilled nothing and ran down to 65% busy, while the three weak verifiers spent nearly all of their time on copies of its text.
 The forecast was right: the hub's loss would not have fitted. But refusing everybody wins the room back hardly sooner than refusing most.
 
-So a cell that has been shut for 4 s after a loss lets one newcomer in for every four replies that end (`engine/lending/trickle.py`). She skips the forecast and the neighbours' claims on the cache, but not the seats, the turns or the cache itself.
+So a cell that has been shut for 4 s after a loss lets one newcomer in for every four replies that end (`engine/lending/trickle.py`). She skips the forecast and the neighbours' claims on the cache, but not the seats, the turns, the cache itself or her heirs' caches.
 No cell was then dark in that simulation. In the smaller fleet of its test, the longest dark spells fell from 13.9 and 12.5 s to 7.8 and 2.9 s. A second loss after 22 s resumed in 3.3 s, against 3.8 s, and one after 40 s in 3.9 s, against 2.9 s.
 
 My first form (d78f74aa) took any cell with no recent admission for shut, and let a pass skip the forecast whatever it said. A tester sent a long prompt to a quiet cell a minute after a spare's loss, and its failover took 8 s.
 Now the cell must be keeping riders out, the prompt must be short, and a pass never spoils a forecast that fits.
+A second tester then sent short prompts that asked for very long replies. The heirs' caches could not hold those, and a failover took up to 12.6 s. So a pass now needs that room too. The simulated `hub-lost` did not change by a token.
 
 This does little for goodput. While one strong verifier must be ready to be replaced by three weak ones, their prefill bounds the whole pool.
 

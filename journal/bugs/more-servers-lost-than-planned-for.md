@@ -31,4 +31,6 @@ A drain counts as one loss. With a primary and a standby lost during it, a pool 
 A pool that loses one of two strong verifiers leaves the other with far more text than the weak ones could prefill in 5 s. Only replies that end, and copies, bring that down.
 In the fleet of `tests/sim/test_trickle.py`, a loss of the heir 8 s after the first made riders wait for over 8.7 s. One after 22 s gave 3.3 s. That is so with [the trickle](../room-for-one-loss.md#a-trickle-while-the-room-is-won-back) or without it.
 
+With very long replies that room may not come back for minutes. A tester found the heir's forecast at 10.7 s, against 2.9 s, as long as 80 s after the first loss, with the trickle off.
+
 No admission could prevent this short of `losses = 2`, since the text was admitted before the first loss. `test_replies_resume_in_time_if_the_heir_is_lost_before_that` is expected to fail.

@@ -75,6 +75,35 @@ def test_a_long_prompt_in_a_quiet_cell_still_waits_for_its_copy_after_a_loss():
     sim.conclude()
 
 
+def passes_given(monkeypatch):
+    given, take = [], Trickle.take
+    monkeypatch.setattr(Trickle, "take", lambda *args: take(*args) and not given.append(args[1]))
+    return given
+
+
+def test_no_pass_is_given_for_a_reply_that_the_heirs_caches_could_not_hold(monkeypatch):
+    short = {"count": 20, "prompt_bytes": [30, 60], "reply_tokens": [200, 700], "questions": 1}
+    long = {"count": 10, "prompt_bytes": [30, 60], "reply_tokens": [3000, 3300], "join_s": [9, 10]}
+    given, small = passes_given(monkeypatch), WEAK | {"prefill_token_ms": 0.3, "cache_tokens": 4000}
+    sim = five_servers(small, [{"server": 0, "verifier": STRONG}], short, long)
+    sim.run_to(8)
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.run_for(20)
+    assert events(sim, "refuse", 20) and not given
+
+
+def test_a_whole_pool_gives_no_pass_however_long_it_keeps_riders_out(monkeypatch):
+    shut_out = []
+    monkeypatch.setattr(Trickle, "shut_out", lambda trickle, now: shut_out.append(now))
+    riders = {"count": 70, "prompt_bytes": 2000, "reply_tokens": 400}
+    sim = five_servers(WEAK, [{"server": 0, "verifier": STRONG}], riders)
+    sim.run_to(6)
+    assert events(sim, "refuse", 3) and not shut_out
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.run_for(3)
+    assert shut_out
+
+
 def shut_cell(ended, refusing=True):
     trickle = Trickle()
     for now in range(int(SHUT_S) + 2):

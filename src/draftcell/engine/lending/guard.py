@@ -174,12 +174,18 @@ class Guard:
         return limit
 
     def _takes_pass(self, text: CachedText, now: float) -> bool:
-        """She may have the cache that other cells have claimed for the next loss, but none that is kept for resumes."""
-        budget = self._placement.prefill.budget
-        rate = float(self._latest[1].failover.rates.sum()) if self._latest else 0.0
-        if text.own_tokens > SHORT_PART * self.most_s * rate or budget.most(text) > budget.room - budget.kept:
+        """She may have the cache that other cells have claimed here for the next loss, but none that is kept for
+        resumes. Her own cell's heirs must still have the room for her."""
+        if self._latest is None or (room := self._room_with(text, None)) is None:
             return False
-        return self._trickle.take(text.entry.key, text.own_tokens, now) and budget.admits(text, False, inf, now)
+        budget, most_cold = self._placement.prefill.budget, self.most_s * float(self._latest[1].failover.rates.sum())
+        free = min(budget.room - budget.kept, self._room - sum(self._sent) - budget.peak)
+        if text.own_tokens > SHORT_PART * most_cold or budget.most(text) > free or not room.fits:
+            return False
+        if not self._trickle.take(text.entry.key, text.own_tokens, now):
+            return False
+        self._spend(text.entry.key, text, room, now)
+        return budget.admits(text, False, inf, now)
 
     def _lacks_room(self, text: CachedText, now: float, new: bool, engine: int) -> Limit | None:
         placement, prefill = self._placement, self._placement.prefill
