@@ -106,6 +106,10 @@ It cannot carry the age over by itself, since a merge with an earlier text chang
 
 A server that starts without many hundreds of the store's erasures passes them on with no age. If a cell that is still cut off hears of them that way, it takes their later replies. A test of that is expected to fail.
 
+One failed call for an age takes the later replies too, since it reads as no age and is not made again. A tester saw that when a healing link dropped again for half a second. A test of that is expected to fail. A retry within the time that ages are given should mend it, but was not tried.
+
+Reading the ages also delays a failover that comes meanwhile. With 2,000 erasures and etcd 50 ms away, on a busy machine, one took 12.3 to 12.7 s, where it had taken 5.1 to 6.7 s with no ages read. Cold starts with 800 erasures, 100 ms from etcd, took 9 to 19 s against 6 to 9 s.
+
 An unfinished reply is still taken if its successor had missed a write, had restarted, or is in doubt of a second server. No argument shows that these cannot be mended: another standby may hold the whole text in memory, and could be asked for it.
 The promises [assume](../../docs/promises.md#what-is-assumed) that an erased name waits for `erase` to exit with 0, which rules out every case on this page.
 

@@ -16,6 +16,7 @@ from draftcell.disk.erasure_file import ErasureLog
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records import client as record_client
 from draftcell.records.client import AGES_AT_ONCE, CellRecords, opened_for_command
+from draftcell.records.etcd_member import EtcdMember
 from draftcell.sessions.erasures import Erasures, unpack, writes
 
 
@@ -75,6 +76,25 @@ def test_etcd_tells_the_ages_of_several_batches_of_erasures(tmp_path, monkeypatc
 
     monkeypatch.setattr(record_client, "AGES_READ_FOR_S", 60.0)
     uvloop.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
+def test_an_age_is_asked_for_again_if_the_first_call_fails(tmp_path, monkeypatch):
+    post, failures = EtcdMember._post, [ConnectionResetError()]
+
+    async def failing_once(member, path, *arguments):
+        if path == "lease/timetolive" and failures:
+            raise failures.pop()
+        return await post(member, path, *arguments)
+
+    async def run():
+        async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:
+            await records.start_age(erasure := in_part(7, 1))
+            await asyncio.sleep(2.1)
+            monkeypatch.setattr(EtcdMember, "_post", failing_once)
+            return (await ages_from(connect().records, [erasure]))[erasure]
+
+    assert uvloop.run(run()) >= 1
 
 
 def test_a_slow_store_is_asked_for_one_batch_of_ages_and_holds_the_erasures_up_no_longer(monkeypatch):
