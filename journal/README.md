@@ -66,6 +66,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Cheaper turns, ticks and writes](cheap-turns.md)
 - [What a turn costs, and what Python allows](cost-of-a-turn.md)
 - [Runs: one turn for several batches](runs.md)
+- [The figures of 0.7.0](figures-0.7.0.md)
 - [Calm servers: wake-ups that follow the work](calm-servers.md)
 - [A hub: workers, and one owner of the verifier](hub.md)
 - [Why `hub-lost` falls short](two-hubs.md)

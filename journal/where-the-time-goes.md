@@ -4,6 +4,8 @@
 
 ## After the redesign, with five GPUs
 
+These tables led to [calm servers](calm-servers.md). With those, the same day has [every rider on time](figures-0.7.0.md), on about 11 cores. The tables have not been made again.
+
 **This is a sixth of the storm day, and it missed its goal by far: 27.7% were on time, and 24 waits passed 2 s.** It is one run of `benchmarks/storm.py 5 4711` at 57791ea8, on one 32-core AMD EPYC virtual machine.
 Tests of real models were running on the same cores, and the run itself got 23 of them. The full day was not run.
 

@@ -18,6 +18,11 @@ def test_these_fleets_keep_their_times(seeds):
             raise LateError(failure.what)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seeds-that-still-fail.md")
+def test_a_reply_whose_last_acks_were_held_up_does_not_expire_early():
+    assert not run_seed(311000835, only="first").failures
+
+
 def test_a_cell_keeps_its_times_although_its_homes_verifier_is_lastingly_slow():
     test_these_fleets_keep_their_times({60005946: "hub", 77001315: "third"})
 

@@ -1,0 +1,46 @@
+# The figures of 0.7.0
+
+These are real processes on a virtual machine with 32 AMD EPYC cores. Up to three runs shared it. Every run was also judged by an audit that shares no code with the checker.
+There were too few runs: most goals ask for three. [The CPU for a token](calm-servers.md#on-real-processes) and [the full storm day](storm-on-many-machines.md) have their own pages.
+
+## On quiet hosts
+
+These are of 9383835a, or of its sources a few commits earlier where marked with a star. They kept every promise, and phones ran 2 to 27 ms late at p99. Goals in bold were missed.
+
+| Scenario | On time; goal | Whole; goal | Tokens/s; goal | Prefills of a prompt | Longest calm wait; resume |
+| --- | --- | --- | --- | --- | --- |
+| `line` | 91.7%*, 91.6%; **97%** | 99.9%; 98% | 4,401*, 4,392 | 1.06 | 0.81; 1.02 s |
+| `line-overloaded`* | 52.9%; **60%** | 87.6%; **95%** | 5,535; **5,900** | 1.21 | 0.53 s |
+| `line-overloaded-lost` | 47.9%; 45% | 82.1%; **92%** | 5,198; **5,500** | 1.23 | 1.30; 1.51 s |
+| `push-alert` | 85.5%*, 88.7%; **90%** | 100%; 98% | 12,393*, 12,392 | 1.72*, 1.76 | 0.93 s |
+| `push-alert-lost` | 35.1%; **40%** | 96.6%; 92% | 12,068; 11,500 | 2.89 | 1.71; 3.10 s |
+| `twin-hubs` | 97.8%; **99%** | 98.3%; 98% | 20,617; **23,500** | 1.88 | 1.50; 2.09 s |
+| `district-lost` | 99.9%; 97% | 96.9%; **98%** | 5,055 | 1.40 | 0.89; 1.22 s |
+| `storm.py 5`, seeds 4802 and 4803 | 100%; 99% | 100%; 98% | 23,612, 23,649 | 1.01 | 1.01 s |
+| `faults`* | | | 6,000 | | 1.02; 2.99 s |
+
+Seed 4713 of the storm also had every rider on time, just before c32d1410. How far above that load 99% holds was not measured.
+
+`push-alert` prefilled each prompt 1.2 times before [a hub's workers divided their heirs' time](bugs/late-waits-after-a-hubs-crash.md#the-workers-each-spent-the-whole-forecast). The further copies are what keeps `push-alert-lost` within its 5 s.
+
+## `hub-lost`
+
+At 8bbed455 it gave 46,522 tokens/s, for goals of 50,000 and 55,000. It had 73.5% on time and resumed within 3.6 s, but seven cells were dark for over 15 s. [The trickle](room-for-one-loss.md#a-trickle-while-the-room-is-won-back) came of that.
+Two later runs were lost, since I had allowed too little time for their audit.
+
+## On busy hosts
+
+Each of these waited for its host's CPUs. They are left out above, but they show what the product does then.
+
+| Scenario | Waited, in core-seconds | Phones late at p99 | On time | What broke |
+| --- | --- | --- | --- | --- |
+| `storm.py 5`, seed 4801 | 2,406 | 5.5 s | None | 12,212 waits over 2 s, of up to 48 s, and 45 dark cells |
+| `hub-lost` | 2,093 | 0.28 s | 10% | 4,098 waits over 2 s, 1,528 resumes over 5 s, and 8 dark cells |
+| `push-alert-lost` | 436 | 0.17 s | 25% | 145 waits over 2 s, of up to 2.4 s |
+| `push-alert`, at 8bbed455 | 151 | 0.31 s | 68% | 73 waits over 2 s, of up to 2.8 s |
+
+No token was lost or wrong in any of them.
+
+## Seeds of `chaos`
+
+291 fresh seeds from 310000000 passed at cab79d07. Of 967 from 311000000 at 80c575f0, [6 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. No other lost, changed or leaked text.
