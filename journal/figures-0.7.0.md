@@ -26,7 +26,8 @@ Seed 4713 of the storm also had every rider on time, just before c32d1410. How f
 ## `hub-lost`
 
 At 8bbed455 it gave 46,522 tokens/s, for goals of 50,000 and 55,000. It had 73.5% on time and resumed within 3.6 s, but seven cells were dark for over 15 s. [The trickle](room-for-one-loss.md#a-trickle-while-the-room-is-won-back) came of that.
-Two later runs were lost, since I had allowed too little time for their audit.
+At db4a547b it gave 46,510, with 74.2% on time and resumes within 3.7 s, and **one cell was still dark.** That was one of the surviving hub's own, and its cause was not traced.
+Two other runs were lost, since I had allowed too little time for their audit.
 
 ## On busy hosts
 
