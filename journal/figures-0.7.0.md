@@ -44,4 +44,4 @@ No token was lost or wrong in any of them.
 
 ## Seeds of `chaos`
 
-291 fresh seeds from 310000000 passed at cab79d07. Of 967 from 311000000 at 80c575f0, [6 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. No other lost, changed or leaked text.
+291 fresh seeds from 310000000 passed at cab79d07. Of 1,000 from 311000000 at 80c575f0, [7 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. In another, a record listed a server that lacked shown tokens. No other lost, changed or leaked text.
