@@ -1,9 +1,11 @@
 import asyncio
 import gc
 import os
+from contextlib import ExitStack
 
 import pytest
 from hypothesis import HealthCheck, settings
+from real_fleet import RealFleet
 
 from draftcell.cli.main import GC_THRESHOLDS
 from draftcell.models.load import SPIN_COUNT
@@ -24,6 +26,16 @@ settings.load_profile("repeatable")
 
 def pytest_collection_finish():
     gc.freeze()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item):
+    """A real fleet that a fixture holds is described with a failure, as one in a test's own block is."""
+    with ExitStack() as stack:
+        for value in item.funcargs.values():
+            if isinstance(value, RealFleet):
+                stack.enter_context(value.described_on_failure())
+        return (yield)
 
 
 @pytest.fixture(scope="module")

@@ -29,12 +29,14 @@ from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 OPEN = "listening for phones"  # the last line of a start
 BANNED_PORT = 10_080  # the highest that browsers refuse
+LOG_LINES = 12  # of each server, in the report of a failure
+CELL_KEYS = "cell", "role", "epoch", "serving", "primary", "standbys", "missing", "waiting_for"
 
 
 def until(probe, within_s=30):
     deadline = time.monotonic() + within_s
     while not (found := probe()):
-        assert time.monotonic() < deadline, "it never happened"
+        assert time.monotonic() < deadline, f"it never happened in {within_s} s, and the probe last gave {found!r}"
         time.sleep(0.05)
     return found
 
@@ -120,6 +122,31 @@ class RealFleet:
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text()
 
+    @contextmanager
+    def described_on_failure(self):
+        """Adds to an error what each server says of itself, and the end of its log, which CI does not keep."""
+        try:
+            yield
+        except BaseException as error:  # pytest's own failures and timeouts are no `Exception`
+            for name, server in self.servers.items():
+                error.add_note(f"--- {name}: {self._self_report(name) if server.running else 'not running'}")
+                error.add_note("\n".join(self._last_lines(name)))
+            raise
+
+    def _last_lines(self, name):
+        try:
+            return self.log(name).splitlines()[-LOG_LINES:]
+        except (OSError, UnicodeError) as error:
+            return [f"no log: {error}"]
+
+    def _self_report(self, name):
+        try:
+            status = json.loads(self.http(name, "/status", within_s=2)[1])
+            cells = [{key: cell[key] for key in CELL_KEYS if cell.get(key)} for cell in status["cells"]]
+            return f"{cells}, with the concerns {[each['text'] for each in status['concerns']]}"
+        except Exception as error:  # it must not hide the failure that is being described
+            return f"no status: {error!r}"
+
 
 @contextmanager
 def real_fleet(folder, names="abc", secure=False, start_s=30, workers=(), **changes):
@@ -134,9 +161,10 @@ def real_fleet(folder, names="abc", secure=False, start_s=30, workers=(), **chan
         fleet.write(replace(settings, **changes))
         for name in names:
             fleet.start(name)
-        fleet.opened(start_s)
-        fleet.settled(names[0])
-        yield fleet
+        with fleet.described_on_failure():
+            fleet.opened(start_s)
+            fleet.settled(names[0])
+            yield fleet
 
 
 @contextmanager
