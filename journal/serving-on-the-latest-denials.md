@@ -9,7 +9,7 @@
 1. Each link between servers begins with the number of the sender's edition, and carries each new one (`cell/editions.py`). Every ack needs another server, so a server that is behind finds out before it can acknowledge anything through one that is not.
 2. It then holds phones' requests, and asks that server and the record store for the edition (`server/keeping_up.py`). It does the same when the store first answers after its start. After a pause or a cut it asks the store, and holds nothing.
 3. `revoked`, `origins`, `[riders]` and `lend` go into force first, under a lock of their own, and are kept in the data folder (`server/later.py`). The held links are judged again, and their requests go on.
-4. The rest of the edition is tried. Until it is taken, the server is not ready for a planned handover. If it cannot be taken, or the denials cannot be had in 3 s, the server hands its cells over and stays a standby.
+4. The rest of the edition is tried. Until it is taken, the server is not ready for a planned handover. If it cannot be taken, or the denials cannot be had in 3 s, the server hands its cells to one that has the edition, and stays a standby. [If none has it, nothing moves](bugs/edition-that-nobody-can-take.md).
 
 ## Options
 

@@ -445,3 +445,4 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A grammar got round the compulsory system prompt](grammar-writes-a-system-turn.md) | fixed | a tester of saved state and the rules |
 | [An ask that crossed another under moderation was never answered](crossing-asks-under-moderation.md) | fixed | a tester of saved state and the rules |
 | [A renewed token shared the old one's denial at a station's gateway](renewed-token-shares-a-denial.md) | fixed | a tester of saved state and the rules |
+| [An edition that no server could take moved a cell, and then blocked every handover](edition-that-nobody-can-take.md) | fixed | a test of refused secrets |

@@ -13,12 +13,12 @@ from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 
 def test_it_stays_unfit_to_lead_when_the_server_with_that_edition_falls_silent():
-    editions = SimpleNamespace(number=1, ahead_of=lambda number: [])
+    editions = SimpleNamespace(number=1, overtaken=True, ahead_of=lambda number: [])
     resources = SimpleNamespace(listener=SimpleNamespace(barrier=SimpleNamespace(down=False)))
     KeepingUp(SimpleNamespace(editions=editions, resources=resources), None)._progress = EditionProgress(2, stuck=True)
     for editions.number, stuck in (1, True), (2, False):
         editions.on_news()
-        assert resources.stuck == stuck
+        assert resources.outdated == stuck
 
 
 def test_denials_count_as_obeyed_although_the_new_providers_keys_cannot_be_had(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 from simulated import LONG, Probe, epochs, flowing, running
 
@@ -107,4 +108,64 @@ def test_a_home_that_cannot_take_a_later_edition_hands_its_cell_over_and_stays_a
     catch_up()
     sim.run_for(25)
     assert (home.status(0).role, epochs(sim)) == ("standby", 2)
+    sim.conclude()
+
+
+def test_a_server_stays_unfit_to_lead_when_those_with_the_later_edition_fall_silent():
+    sim, catch_up = behind_its_standbys(EditionProgress(2, stuck=True))
+    home, *standbys = sim.members()
+    catch_up()
+    for machine in standbys:
+        sim.faults.inject("kill", machine)
+    sim.run_for(3)
+    sim.call(home, home.node.editions.on_news)
+    assert home.node.resources.outdated and not home.node.resources.behind
+
+
+def cannot_take_edition_2(sim, machine):
+    """It has that edition's denials in force, and has failed to take the rest."""
+
+    async def obey(order, body):
+        return msgspec.json.encode(EditionProgress(2, stuck=True))
+
+    async def catch_up():
+        task = keeping_up.start()
+        await asyncio.sleep(0)
+        task.cancel()
+
+    keeping_up = KeepingUp(machine.node, obey)
+    sim.call(machine, lambda: asyncio.run(catch_up()))
+
+
+def test_a_cell_stays_at_home_if_no_server_can_take_an_edition_although_the_home_finds_that_out_first():
+    sim = running(4, for_s=4)
+    home = sim.primary()
+    for machine in sim.members():
+        cannot_take_edition_2(sim, machine)
+        sim.run_for(3)
+    assert (sim.primary(), epochs(sim)) == (home, 1)
+    sim.conclude()
+
+
+def test_a_home_can_be_drained_and_gets_its_cell_back_while_no_server_can_take_an_edition():
+    sim = running(4, for_s=4)
+    home = sim.primary()
+    for machine in sim.members():
+        cannot_take_edition_2(sim, machine)
+    sim.run_for(1)
+    sim.call(home, home.node.drain)
+    sim.run_until(lambda: sim.serving() and sim.primary() is not home, 5, "a handover")
+    sim.call(home, home.node.undrain)
+    sim.run_until(lambda: sim.serving() and sim.primary() is home, 15, "the return home")
+    sim.conclude()
+
+
+@pytest.mark.parametrize("taker", [1, 2])
+def test_a_home_that_cannot_take_an_edition_hands_its_cell_to_the_standby_that_has_it(taker):
+    sim = running(4, for_s=4)
+    home, successor = sim.primary(), sim.members()[taker]
+    cannot_take_edition_2(sim, home)
+    sim.call(successor, partial(successor.node.reload, replace(sim.fleet, edition="2-later")))
+    sim.run_for(10)
+    assert (sim.primary(), epochs(sim)) == (successor, 2)
     sim.conclude()

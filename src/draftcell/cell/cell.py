@@ -209,12 +209,14 @@ class Cell:
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells
         settings = self.context.site, resources.fleet.retention_s, edition_number(resources.fleet.edition)
         cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
-        unfit, leaving = resources.stuck and self.service is None, resources.stuck and self.service is not None
+        stuck = resources.outdated or resources.misdated
+        unfit, leaving = stuck and self.service is None, stuck and self.service is not None
+        only_outdated = resources.outdated and not (resources.draining or resources.misdated)
         move = now < self.unshaped_at + rule.UNSHAPED_S, self._resume_cost.rider_s * len(self.connections)
         limping = sound and leads and stalls.stalling and not (hung or unfit)
         healthy, draining = healthy and not unfit, resources.draining or leaving
         pace = runner.latest_batches(now), self._syncs.usual_s
-        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping, *pace)
+        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping, *pace, only_outdated)
 
     def _inheriting(self) -> bool:
         """Whether another cell is on its way to this server, or has only just come."""

@@ -46,6 +46,11 @@ class EditionLinks:
     def compare_again(self, names: Iterable[str]) -> None:
         self._to_compare.update(names)
 
+    @property
+    def overtaken(self) -> bool:
+        """Whether some server has said that it took a later edition, even if that server is silent now."""
+        return bool(self._ahead)
+
     def ahead_of(self, number: int) -> list[str]:
         """The servers in touch that have a later edition than that, the latest first."""
         since, known = self._peers.clock.time() - HEARD_WITHIN_S, self._ahead

@@ -93,7 +93,8 @@ class Resources:
     model: ModelSettings  # as it was loaded, whatever the fleet file says now
     disk_only: bool = False
     behind: bool = False  # another server has a later edition
-    stuck: bool = False  # and this one cannot take it, so it leads only cells that no other can
+    outdated: bool = False  # and this one cannot take it, so it leads only cells that no other can
+    misdated: bool = False  # its clock has the wrong date, with the same effect
     draining: bool = False
     stopping: bool = False  # the drain's deadline is near
     leaving: tuple[int, float] = (0, -inf)  # the last cell that a standby was asked to take, and when

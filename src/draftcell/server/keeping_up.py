@@ -1,7 +1,8 @@
 """What a node does when there may be a later edition than its server's (journal/serving-on-the-latest-denials.md).
 
 It has the keeper look, and holds phones' requests until the keeper has that edition's denials in force. If that cannot
-be done, or the rest of the edition cannot be taken, the node leaves its cells to the servers that have it.
+be done, or the rest of the edition cannot be taken, the node leaves its cells to the servers that have it. If none has,
+each is as fit to lead as any other.
 """
 
 import asyncio
@@ -31,7 +32,6 @@ class KeepingUp:
         self._store_due = False
         self._starting = False  # every server may have been down for an edit, and then only the store knows of it
         self._down_since = inf
-        self._misdated = False
         self._others: dict[str, str] = {}  # by server: an edition that the keeper has yet to look at
         self._looked_at: set[str] = set()  # requests wait for one look only, or two rivals could stop each other
         node.editions.on_news, node.editions.on_other = self._review, self._hear_other
@@ -83,8 +83,7 @@ class KeepingUp:
         self._wanted.set()  # the keeper may also have found one by itself
 
     def dated(self, wrongly: bool) -> None:
-        self._misdated = wrongly
-        self._review()
+        self._resources.misdated = wrongly
 
     def _hear_other(self, name: str, edition: str) -> None:
         self._others[name] = edition
@@ -102,6 +101,6 @@ class KeepingUp:
         self._editions.latest = not (self._lacking or barrier.down)
         self._editions.later_retention_s = self._progress.retention_s * self._lacking
         cannot_take = self._lacking and (self._progress.stuck or now > self._down_since + STUCK_S)
-        resources.stuck = cannot_take or self._misdated
+        resources.outdated = cannot_take and self._editions.overtaken
         if self._lacking or self._others:
             self._wanted.set()

@@ -104,6 +104,8 @@ class Handover:
     def _planned(self, fit: list[Successor], own: Condition, plight: Plight, now: float) -> bool:
         """True while a successor is awaited."""
         staying = [each for each in fit if not each.condition.draining]
+        if own.only_outdated:  # a standby with the same edition may just not have failed at the next one yet
+            staying = [each for each in staying if each.condition.edition > own.edition]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
             staying.sort(key=lambda s: (s.passed_over_at, s.condition.lacks(plight.sessions) > 0, not s.linked))
